@@ -29,8 +29,8 @@ pub struct Invariants {
     prepared: FxHashSet<(GroupId, TransactionId)>,
     /// `revealed_uppers` when the last participant of a transaction became `prepared`.
     uppers_at_last_vote: FxHashMap<TransactionId, FxHashMap<CollectionId, Timestamp>>,
-    /// The tables that each prepare writes.
-    prepared_tables: FxHashMap<(GroupId, TransactionId), Vec<CollectionId>>,
+    /// The tables that each prepare writes, each with its distance below the commit timestamp.
+    prepared_tables: FxHashMap<(GroupId, TransactionId), Vec<(CollectionId, u64)>>,
     /// Those uppers, by the partition, the timestamp and each table of a commit decision. Two
     /// transactions can share a timestamp.
     uppers_at_decision: FxHashMap<(GroupId, Timestamp, CollectionId), Timestamp>,
@@ -167,11 +167,12 @@ impl Invariants {
                 }
                 TransactionStep::Commit(timestamp) => {
                     let uppers = self.uppers_at_last_vote.get(&id).unwrap_or(&self.revealed_uppers);
-                    for table in self.prepared_tables.get(&(write.group, id)).into_iter().flatten()
+                    for (table, distance) in
+                        self.prepared_tables.get(&(write.group, id)).into_iter().flatten()
                     {
                         let upper = uppers.get(table).copied().unwrap_or_default();
                         self.uppers_at_decision
-                            .entry((write.group, timestamp, *table))
+                            .entry((write.group, Timestamp(timestamp.0 - distance), *table))
                             .or_insert(upper);
                     }
                 }

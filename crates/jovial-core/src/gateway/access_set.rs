@@ -1,7 +1,7 @@
 //! The collections that a data request touches.
 
 use jovial_proto::LeaseToken;
-use jovial_proto::data::{DataRequest, Mutation, TransactionPart};
+use jovial_proto::data::{DataRequest, Mutation, STREAM_METADATA_PREFIX, TransactionPart};
 use jovial_types::{CollectionId, Rows, Timestamp};
 
 use super::authorization::Access;
@@ -20,14 +20,19 @@ pub struct Touch<'a> {
 pub enum WrittenRows<'a> {
     None,
     Table(&'a Rows),
-    Source { updates: &'a [(Timestamp, Rows)], is_derived: bool },
+    /// The position or the epoch of a named stream, which its deletes have to write.
+    StreamState,
+    Source {
+        updates: &'a [(Timestamp, Rows)],
+        is_derived: bool,
+    },
 }
 
 impl WrittenRows<'_> {
     pub fn is_retraction(self) -> bool {
         let is_negative = |rows: &Rows| rows.iter().all(|row| row.diff < 0);
         match self {
-            Self::None => false,
+            Self::None | Self::StreamState => false,
             Self::Table(rows) => is_negative(rows),
             Self::Source { updates, .. } => updates.iter().all(|(_, rows)| is_negative(rows)),
         }
@@ -48,6 +53,10 @@ impl<'a> Touch<'a> {
         Self { rows: WrittenRows::Table(rows), ..touch }
     }
 
+    fn from_stream_state(table: CollectionId, byte_count: usize) -> Self {
+        Self { rows: WrittenRows::StreamState, ..Self::new(table, Access::Write, byte_count) }
+    }
+
     fn from_updates(
         source: CollectionId,
         updates: &'a [(Timestamp, Rows)],
@@ -66,7 +75,13 @@ pub fn try_visit_part<'a, E>(
     part: &'a TransactionPart,
     visit: &mut impl FnMut(Touch<'a>) -> Result<(), E>,
 ) -> Result<(), E> {
-    part.writes.iter().try_for_each(|(id, rows)| visit(Touch::from_rows(*id, rows)))?;
+    let stream_table = part.batch.as_ref().and_then(|batch| Some(batch.epoch?.0));
+    part.writes.iter().try_for_each(|(id, rows)| {
+        visit(match stream_table == Some(*id) {
+            true => Touch::from_stream_state(*id, rows.byte_count()),
+            false => Touch::from_rows(*id, rows),
+        })
+    })?;
     let mut touch = |collection, access| visit(Touch::new(collection, access, 0));
     part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write))?;
     part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Read))?;
@@ -128,6 +143,11 @@ impl<'a> AccessSet<'a> {
                 Mutation::AcquireHolds { sinces, .. }
                 | Mutation::AcquireSkippableHolds { sinces, .. } => {
                     sinces.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
+                }
+                Mutation::SetMetadata { collection, metadata, .. }
+                    if metadata.starts_with(STREAM_METADATA_PREFIX.as_bytes()) =>
+                {
+                    visit(Touch::from_stream_state(*collection, metadata.len()))
                 }
                 Mutation::SetMetadata { collection, metadata, .. }
                 | Mutation::RestoreMetadata { collection, metadata, .. } => {

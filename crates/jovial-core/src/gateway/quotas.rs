@@ -7,8 +7,8 @@
 //! A write that is admitted ahead of refused ones lets smaller ones follow, so they do not starve.
 //! The charge of a large write names its attempt, so each node counts all its sends as one.
 //!
-//! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
-//! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
+//! A tenant over its storage quota may still retract rows, also in a named stream, settle idempotency
+//! keys and maintain its views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
 //! these draw on allowances that follow what the tenant stores. Views have their own, since they can
 //! add any amount. A view that waited for it would keep its inputs from being compacted, so it fails.
 //! Each measurement corrects the allowance for retractions, by what they and other writes have stored.
@@ -194,7 +194,10 @@ impl Allowances {
     /// Returns what remains after `touch` of the collection `name`, or `None` if it is not allowed.
     fn subtract_rows(mut self, name: &str, touch: &Touch<'_>) -> Option<Self> {
         let byte_count = touch.row_bytes as u64 + WRITE_OVERHEAD_BYTES;
-        if touch.rows.is_retraction() || RECORD_TABLE_SUFFIXES.contains(&strip_tenant(name)) {
+        if touch.rows.is_retraction()
+            || matches!(touch.rows, WrittenRows::StreamState)
+            || RECORD_TABLE_SUFFIXES.contains(&strip_tenant(name))
+        {
             self.retracted_bytes += byte_count;
             self.unmeasured_bytes += byte_count;
             (self.retracted_bytes <= compute_allowance(self.base_bytes)).then_some(self)

@@ -46,15 +46,21 @@ impl Command {
 
 /// A step of a transaction with several participants, for checkers of the log.
 pub enum TransactionStep {
-    Prepare { participants: Vec<GroupId>, tables: Vec<CollectionId> },
+    /// Each table is listed with the distance of a write to it below the commit's timestamp.
+    Prepare {
+        participants: Vec<GroupId>,
+        tables: Vec<(CollectionId, u64)>,
+    },
     Commit(Timestamp),
 }
 
 pub fn list_transaction_steps(encoded_entry: &Bytes) -> Vec<(TransactionId, TransactionStep)> {
     let find_step = |command| match command {
         Command::Transaction(it) if !it.participants.is_empty() => {
-            let staged = it.part.staged_writes.iter().map(|(table, _)| *table);
-            let tables = it.part.writes.iter().map(|(table, _)| *table).chain(staged).collect();
+            let offsets = it.part.batch.iter().flat_map(|batch| &batch.write_offsets);
+            let distances = offsets.map(|offset| (it.part.count_timestamps() - 1 - offset).into());
+            let tables = super::undecided::iter_written(&it.part);
+            let tables = tables.zip(distances.chain(std::iter::repeat(0))).collect();
             Some((it.id(), TransactionStep::Prepare { participants: it.participants, tables }))
         }
         Command::Decide { id, decision: Decision::Commit(timestamp) } => {
