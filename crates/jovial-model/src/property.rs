@@ -50,8 +50,6 @@ pub enum Property {
     UniqueMetadataVersion,
     /// A stream's transaction commits only if all earlier ones do.
     StreamPrefix,
-    /// A stream's commit timestamps do not decrease.
-    StreamOrder,
     /// No transaction of a stream's earlier epoch commits after the stream was opened again.
     StreamFencing,
 }

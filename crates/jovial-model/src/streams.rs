@@ -1,60 +1,124 @@
-//! Transactions that a writer sends without waiting, and that commit in order, as a prefix.
+//! Batches that a writer sends without waiting, and that commit in order, as a prefix.
 //!
-//! A stream's epoch and next position are replicated state of its home partition, which takes part
-//! in each of its transactions. Any transaction that was sent may arrive any number of times, as a
-//! new attempt, so nothing here depends on the table of attempts or on the writer's lease. Within
-//! an epoch, the writer sends only one transaction for each position.
+//! Each attempt is one batch, and names the attempt before it unless that is acknowledged. Attempts
+//! arrive in any order and at any later time, at the partition that the writer believed to be the
+//! home. The epoch and the position are state of the stream's table, and move with it. Outcomes stay
+//! behind. A batch on several partitions is a vote at the home, which a decision follows.
+//!
+//! A partition stamps in the order of its log, so the order of commits stands for their timestamps.
 
 use self::Rule::*;
 use crate::explore::{Model, Rules, Steps, assert_each_rule_needed, assert_safe};
 use crate::property::{Property, find_first};
 
-const POSITION_COUNT: usize = 4;
-const MAX_EPOCH: u8 = 2;
-const MAX_TIMESTAMP: u8 = 7;
+const ATTEMPT_COUNT: usize = 4;
+const MAX_EPOCH: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
-    RequireNextPosition,
-    LogPosition,
-    BlockBehindUndecided,
-    CloseAtDecision,
+    RequirePredecessor,
+    RequireDecidedPredecessor,
+    ResendOnlyAfterRefusal,
     RequireCurrentEpoch,
     OpenAfterDecision,
+    MoveAfterDecision,
+    RefuseAfterLoss,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Scenario;
 
-#[derive(Clone, Copy, Default, Hash, PartialEq, Eq)]
-struct State {
-    /// For each epoch, the position that opening the stream returned. The writer has sent all from
-    /// there on.
-    first_positions: [u8; MAX_EPOCH as usize + 1],
-    epoch: u8,
-    next_position: u8,
-    closed: u8,
-    /// The epoch and the proposal of each undecided yes vote of the home partition.
-    votes: [Option<(u8, u8)>; POSITION_COUNT],
-    commits: [Option<u8>; POSITION_COUNT],
+#[derive(Clone, Copy, Hash, PartialEq, Eq)]
+enum Outcome {
+    Unknown,
+    Voted,
+    Committed,
+    Refused,
 }
 
-fn commit_transaction(
-    state: &mut State,
+#[derive(Clone, Copy, Hash, PartialEq, Eq)]
+struct Attempt {
     epoch: u8,
-    position: usize,
-    timestamp: u8,
-) -> Option<Property> {
-    let is_repeated = state.commits[position].replace(timestamp).is_some();
-    find_first([
-        (is_repeated, Property::AtMostOnce),
-        (epoch != state.epoch, Property::StreamFencing),
-        (
-            (0..position).any(|it| state.commits[it].is_none() && state.votes[it].is_none()),
-            Property::StreamPrefix,
-        ),
-        (!state.commits.iter().flatten().is_sorted(), Property::StreamOrder),
-    ])
+    position: u8,
+    /// Its predecessor is the attempt with the previous index.
+    is_chained: bool,
+    partition: bool,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Default, Hash, PartialEq, Eq)]
+struct State {
+    attempts: [Option<Attempt>; ATTEMPT_COUNT],
+    /// The current writer has the attempts from this index on in flight.
+    oldest_index: u8,
+    /// The position of that attempt.
+    acknowledged_count: u8,
+    epoch: u8,
+    committed_count: u8,
+    home: bool,
+    /// The epoch in which a forced recovery last lost a commit.
+    lost_epoch: Option<u8>,
+}
+
+impl State {
+    fn set_outcome(mut self, index: usize, outcome: Outcome) -> Self {
+        self.attempts[index] = self.attempts[index].map(|it| Attempt { outcome, ..it });
+        self
+    }
+
+    fn commit_attempt(self, index: usize, attempt: Attempt) -> (Self, Option<Property>) {
+        let violation = find_first([
+            (attempt.epoch != self.epoch, Property::StreamFencing),
+            (attempt.position < self.committed_count, Property::AtMostOnce),
+            (attempt.position > self.committed_count, Property::StreamPrefix),
+        ]);
+        let next = self.set_outcome(index, Outcome::Committed);
+        (Self { committed_count: self.committed_count + 1, ..next }, violation)
+    }
+
+    fn admits_attempt(&self, rules: Rules<Rule>, index: usize, attempt: Attempt) -> bool {
+        let follows = |predecessor: Attempt| {
+            predecessor.partition == attempt.partition
+                && (predecessor.outcome == Outcome::Committed
+                    || predecessor.outcome == Outcome::Voted
+                        && !rules.has(RequireDecidedPredecessor))
+        };
+        attempt.partition == self.home
+            && (!attempt.is_chained
+                || !rules.has(RequirePredecessor)
+                || self.attempts[index - 1].is_some_and(follows))
+            && (attempt.epoch == self.epoch || !rules.has(RequireCurrentEpoch))
+            && (self.lost_epoch < Some(attempt.epoch) || !rules.has(RefuseAfterLoss))
+    }
+
+    fn add_writer_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
+        let sent_count = self.attempts.iter().flatten().count() as u8;
+        let in_flight_count = sent_count - self.oldest_index;
+        for partition in [false, true].into_iter().filter(|_| sent_count < ATTEMPT_COUNT as u8) {
+            let (mut next, position) = (*self, self.acknowledged_count + in_flight_count);
+            let (epoch, is_chained, outcome) = (self.epoch, in_flight_count > 0, Outcome::Unknown);
+            next.attempts[sent_count as usize] =
+                Some(Attempt { epoch, position, is_chained, partition, outcome });
+            steps.push(("Send", position), next, None);
+        }
+        let Some(oldest) = self.attempts.get(self.oldest_index as usize).copied().flatten() else {
+            return;
+        };
+        if oldest.outcome == Outcome::Committed {
+            let (oldest_index, acknowledged_count) = (self.oldest_index + 1, oldest.position + 1);
+            steps.push(
+                ("Acknowledge", oldest.position),
+                Self { oldest_index, acknowledged_count, ..*self },
+                None,
+            );
+        } else if oldest.outcome == Outcome::Refused || !rules.has(ResendOnlyAfterRefusal) {
+            steps.push(
+                ("GoBack", oldest.position),
+                Self { oldest_index: sent_count, ..*self },
+                None,
+            );
+        }
+    }
 }
 
 impl Model for Scenario {
@@ -66,67 +130,62 @@ impl Model for Scenario {
     }
 
     fn add_steps(&self, rules: Rules<Rule>, state: &State, steps: &mut Steps<'_, State>) {
-        let vote_count = state.votes.iter().flatten().count() as u8;
-        if state.epoch < MAX_EPOCH && (vote_count == 0 || !rules.has(OpenAfterDecision)) {
-            let mut next = State { epoch: state.epoch + 1, ..*state };
-            next.first_positions[next.epoch as usize] = state.next_position;
-            steps.push(("OpenStream", next.epoch), next, None);
+        state.add_writer_steps(rules, steps);
+        let attempts = || state.attempts.iter().flatten();
+        let has_vote_at = |partition| {
+            attempts().any(|it| it.outcome == Outcome::Voted && it.partition == partition)
+        };
+        if !has_vote_at(state.home) || !rules.has(MoveAfterDecision) {
+            steps.push(("Move", 0), State { home: !state.home, ..*state }, None);
         }
-        let next_position = if rules.has(LogPosition) { state.next_position } else { 0 };
-        steps.push(("Failover", 0), State { next_position, ..*state }, None);
-        steps.push(
-            ("Tick", 0),
-            State { closed: MAX_TIMESTAMP.min(state.closed + 1), ..*state },
-            None,
-        );
-        for (position, index) in (0..).zip(0..POSITION_COUNT) {
-            let is_next =
-                position == state.next_position + vote_count || !rules.has(RequireNextPosition);
-            let is_blocked =
-                state.votes[index].is_some() || vote_count > 0 && rules.has(BlockBehindUndecided);
-            for epoch in if rules.has(RequireCurrentEpoch) { state.epoch } else { 0 }..=state.epoch
-            {
-                let is_sent = position >= state.first_positions[epoch as usize];
-                if is_sent && is_next && !is_blocked && state.closed < MAX_TIMESTAMP {
-                    let mut next = State { closed: state.closed + 1, ..*state };
-                    let mut committed = State { next_position: position + 1, ..next };
-                    let violation = commit_transaction(&mut committed, epoch, index, next.closed);
-                    steps.push(("CommitAtHome", position), committed, violation);
-                    next.votes[index] = Some((epoch, next.closed));
-                    steps.push(
-                        ("VoteAtHome", position),
-                        next,
-                        state.commits[index].map(|_| Property::AtMostOnce),
-                    );
+        if state.epoch < MAX_EPOCH && (!has_vote_at(state.home) || !rules.has(OpenAfterDecision)) {
+            let (epoch, oldest_index) = (state.epoch + 1, attempts().count() as u8);
+            let next =
+                State { epoch, oldest_index, acknowledged_count: state.committed_count, ..*state };
+            steps.push(("Open", epoch), next, None);
+        }
+        for (index, &attempt) in attempts().enumerate() {
+            let (committed, violation) = state.commit_attempt(index, attempt);
+            let (label, refused) = (index as u8, state.set_outcome(index, Outcome::Refused));
+            match attempt.outcome {
+                Outcome::Unknown => {
+                    steps.push(("Refuse", label), refused, None);
+                    if state.admits_attempt(rules, index, attempt) {
+                        steps.push(("Commit", label), committed, violation);
+                        steps.push(("Vote", label), state.set_outcome(index, Outcome::Voted), None);
+                    }
                 }
-            }
-            let Some((epoch, proposal)) = state.votes[index] else { continue };
-            let mut next = *state;
-            next.votes[index] = None;
-            if let Some(timestamp) = state.commits[index] {
-                next.closed =
-                    state.closed.max(if rules.has(CloseAtDecision) { timestamp } else { 0 });
-                next.next_position = state.next_position.max(position + 1);
-                steps.push(("DecideCommit", position), next, None);
-                continue;
-            }
-            let has_successor = state.commits[index..].iter().any(Option::is_some);
-            steps.push(
-                ("DecideAbort", position),
-                next,
-                has_successor.then_some(Property::StreamPrefix),
-            );
-            for timestamp in proposal..=MAX_TIMESTAMP {
-                let mut next = *state;
-                let violation = commit_transaction(&mut next, epoch, index, timestamp);
-                steps.push(("CompleteVotes", position), next, violation);
+                Outcome::Voted => {
+                    steps.push(("DecideAbort", label), refused, None);
+                    steps.push(("DecideCommit", label), committed, violation);
+                }
+                // A log loses a suffix, so no vote outlasts an earlier commit.
+                Outcome::Committed
+                    if attempt.position + 1 == state.committed_count
+                        && attempt.epoch == state.epoch
+                        && !has_vote_at(state.home) =>
+                {
+                    let next = state.set_outcome(index, Outcome::Unknown);
+                    let next = State {
+                        committed_count: attempt.position,
+                        lost_epoch: Some(state.epoch),
+                        ..next
+                    };
+                    steps.push(("LoseCommit", label), next, None);
+                }
+                Outcome::Committed | Outcome::Refused => {}
             }
         }
     }
 
-    /// All transactions have committed, in three epochs.
+    /// Three batches have committed, on both partitions and in both epochs, after a loss.
     fn is_goal(&self, state: &State) -> bool {
-        !state.commits.contains(&None) && state.first_positions == [0, 1, 3]
+        let committed =
+            || state.attempts.iter().flatten().filter(|it| it.outcome == Outcome::Committed);
+        state.committed_count == 3
+            && state.lost_epoch.is_some()
+            && committed().any(|it| it.epoch == 0 && !it.partition)
+            && committed().any(|it| it.epoch == 1 && it.partition && it.is_chained)
     }
 }
 
@@ -138,9 +197,16 @@ fn commit_prefix_in_order() {
 #[test]
 fn fail_without_each_rule() {
     assert_each_rule_needed(&[
-        (Scenario, Property::StreamPrefix, &[RequireNextPosition, BlockBehindUndecided]),
-        (Scenario, Property::AtMostOnce, &[RequireNextPosition, LogPosition]),
-        (Scenario, Property::StreamOrder, &[BlockBehindUndecided, CloseAtDecision]),
-        (Scenario, Property::StreamFencing, &[RequireCurrentEpoch, OpenAfterDecision]),
+        (
+            Scenario,
+            Property::StreamPrefix,
+            &[RequirePredecessor, RequireDecidedPredecessor, RefuseAfterLoss],
+        ),
+        (Scenario, Property::AtMostOnce, &[ResendOnlyAfterRefusal]),
+        (
+            Scenario,
+            Property::StreamFencing,
+            &[RequireCurrentEpoch, OpenAfterDecision, MoveAfterDecision],
+        ),
     ]);
 }
