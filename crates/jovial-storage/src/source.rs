@@ -66,6 +66,24 @@ impl Source {
         }
     }
 
+    /// Returns about the size of its updates at `timestamp`, without reading them. A run that is
+    /// sorted in memory counts as empty.
+    pub fn estimate_timestamp_bytes(&self, timestamp: Timestamp) -> Result<u64> {
+        match &self.storage {
+            _ if !self.bounds().contains(timestamp) => Ok(0),
+            _ if self.bounds().is_single() => Ok(self.row_bytes()),
+            Storage::Segment(segment) => {
+                let writes = segment.list_writes().filter(|write| write.0 == timestamp);
+                Ok(writes.map(|(_, rows)| rows.len() as u64).sum())
+            }
+            Storage::Run { batch, run_index, .. } => {
+                let Some(section) = &batch.runs[*run_index].by_time else { return Ok(0) };
+                SectionReader::new(batch.file.clone(), **section)
+                    .estimate_timestamp_bytes(timestamp)
+            }
+        }
+    }
+
     /// Returns the size of a source in memory, and `None` for one on disk.
     pub fn memory_bytes(&self) -> Option<usize> {
         match &self.storage {

@@ -200,6 +200,15 @@ impl SectionReader {
         Ok(())
     }
 
+    /// In time order, returns about the size of the blocks that start at `timestamp`.
+    pub fn estimate_timestamp_bytes(&mut self, timestamp: Timestamp) -> Result<u64> {
+        self.seek(Order::Time, &Update { timestamp, ..Update::default() })?;
+        let first_index = self.next_block_index;
+        self.seek(Order::Time, &Update { timestamp: timestamp.next(), ..Update::default() })?;
+        let block_bytes = self.section.byte_count / u64::from(self.section.block_count.max(1));
+        Ok(self.next_block_index.saturating_sub(first_index) as u64 * block_bytes)
+    }
+
     fn compare_block_start(
         &mut self,
         block_index: usize,

@@ -16,6 +16,7 @@ use super::time_merge::{MergeSource, TimeMerge};
 use super::{PinnedData, SEEK_COST_BYTES, clamp_start, get_successor_value, narrow_sources};
 use crate::error::Result;
 use crate::merge::Merge;
+use crate::options::Tuning;
 use crate::update::{Order, Update, View};
 
 pub(super) fn read_updates(
@@ -116,13 +117,8 @@ impl UpdateRead<'_> {
         let ranges = indexes.iter().map(|index| &index.bounds);
         let sources = self.list_sources(ranges, |index, key| indexes[index].has_target(key));
 
-        // The rest of a timestamp needs one seek for each range, but one scan for each shard.
-        let has_shards_left = |cursor: &Cursor| {
-            let remaining = targets.iter().skip(cursor.target_index as usize);
-            remaining.filter(|target| target.shard.is_some()).count() > 1
-        };
         let mut timestamp = window.min;
-        if self.get_cursor_at(timestamp).is_some_and(|cursor| !has_shards_left(cursor)) {
+        if self.is_resumed_by_target(&sources, page.tuning)? {
             if !self.read_by_target(timestamp, 0, page)? {
                 return Ok(());
             }
@@ -137,6 +133,27 @@ impl UpdateRead<'_> {
         Ok(())
     }
 
+    /// Returns the size of a timestamp above which a seek for each target costs less than a buffer.
+    fn compute_max_buffered_bytes(&self, tuning: &Tuning) -> usize {
+        let costs = self.query.targets.iter().map(|target| match target.shard {
+            Some(_) => tuning.page_bytes,
+            None => SEEK_COST_BYTES,
+        });
+        costs.sum::<usize>().max(tuning.page_bytes).min(tuning.page_scan_bytes)
+    }
+
+    /// Returns whether the page starts within a timestamp, and reads the rest of it by target. That
+    /// takes one seek for each range but one scan for each shard, so shards use the buffer if it fits.
+    fn is_resumed_by_target(&self, sources: &[MergeSource<'_>], tuning: &Tuning) -> Result<bool> {
+        let Some(cursor) = self.get_cursor_at(self.data.window.min) else { return Ok(false) };
+        let remaining = self.query.targets.iter().skip(cursor.target_index as usize);
+        if remaining.filter(|target| target.shard.is_some()).count() <= 1 {
+            return Ok(true);
+        }
+        let sizes = sources.iter().map(|it| it.source.estimate_timestamp_bytes(cursor.timestamp));
+        Ok(sizes.sum::<Result<u64>>()? > self.compute_max_buffered_bytes(tuning) as u64)
+    }
+
     /// Reads from `first_timestamp` on. Returns `None` if the page is complete, and otherwise the
     /// timestamp that was too large to buffer, with the bytes of it that were scanned.
     fn read_buffered(
@@ -146,12 +163,7 @@ impl UpdateRead<'_> {
         first_timestamp: Timestamp,
         page: &mut PageBuilder<'_>,
     ) -> Result<Option<(Timestamp, usize)>> {
-        let tuning = page.tuning;
-        let costs = self.query.targets.iter().map(|target| match target.shard {
-            Some(_) => tuning.page_bytes,
-            None => SEEK_COST_BYTES,
-        });
-        let max_bytes = costs.sum::<usize>().max(tuning.page_bytes).min(tuning.page_scan_bytes);
+        let (tuning, max_bytes) = (page.tuning, self.compute_max_buffered_bytes(page.tuning));
         let find_start = |_| Update { timestamp: first_timestamp, ..Update::default() };
         let mut updates = TimeMerge::new(sources, find_start, self.data.window.max, tuning);
         let mut buffer = TimestampBuffer::default();

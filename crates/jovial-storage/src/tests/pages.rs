@@ -159,3 +159,19 @@ fn seek_to_each_key_within_large_timestamps() {
     assert_eq!(row_count, 6);
     assert!(read_bytes < 1 << 20, "read_bytes={read_bytes}");
 }
+
+#[test]
+fn scan_large_timestamps_once_for_each_shard() {
+    for timestamp_count in [1, 2] {
+        let node = TestEngine::new();
+        (1..=timestamp_count).for_each(|timestamp| node.write_keys(0..100_000, timestamp, 1));
+        node.write_checkpoint(1);
+        let whole_table = ReadTarget { collection: TABLE, ..ReadTarget::default() };
+        let shards =
+            (0..4).map(|index| ReadTarget { shard: Some((index, 4)), ..whole_table.clone() });
+        let (row_count, read_bytes) = measure_update_read(&node, shards.collect());
+        let (expected_count, table_bytes) = measure_update_read(&node, vec![whole_table]);
+        assert_eq!(row_count, expected_count);
+        assert!(read_bytes < 5 * table_bytes, "read_bytes={read_bytes}, table_bytes={table_bytes}");
+    }
+}
