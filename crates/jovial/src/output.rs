@@ -205,11 +205,13 @@ pub fn format_table<const N: usize>(
     String::from_utf8_lossy(&aligned).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
 
-/// Replaces control characters with escapes, so that stored text cannot drive the terminal.
+/// Replaces control characters with escapes, so that stored text cannot drive the terminal or
+/// reorder the text after it.
 pub fn escape_control_characters(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if character.is_control() {
+        let is_bidi_control = matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if character.is_control() || is_bidi_control {
             escaped.extend(character.escape_default());
         } else {
             escaped.push(character);
@@ -221,6 +223,11 @@ pub fn escape_control_characters(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn escape_bidirectional_controls() {
+        assert_eq!(escape_control_characters("a\u{202e}b\u{2066}א"), r"a\u{202e}b\u{2066}א");
+    }
 
     #[test]
     fn align_wide_characters_and_escape_separators() {

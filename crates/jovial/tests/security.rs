@@ -27,6 +27,7 @@ fn start_cluster() -> TestCluster {
         "rival/orders",
         "system/views",
         "system/assignments.c1",
+        "system/replicas.c1",
     ]);
     cluster.run(&["collection", "create", "acme/totals", "--kind", "source"]);
     cluster
@@ -377,6 +378,10 @@ async fn limit_writes_of_services() {
         ("worker", "acme/totals", false),
         ("worker", "acme/orders", true),
         ("worker", "system/assignments.c1", true),
+        ("worker", "system/replicas.c1", false),
+        ("controller:c1", "system/replicas.c1", false),
+        ("controller:c2", "system/replicas.c1", true),
+        ("session", "system/replicas.c1", true),
     ] {
         let service = Requester::new(&cluster, "service", role);
         let (entry, lease_token) = (service.resolve_name(name).await, service.open_lease().await);
