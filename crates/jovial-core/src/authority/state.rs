@@ -10,6 +10,7 @@ use jovial_proto::control::{
     AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, EventKind, Floors, IdempotencyToken,
     TimelineJump,
 };
+use jovial_types::schema::FormatHistory;
 use jovial_types::{Epoch, Error, LeaseId, NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,9 @@ use super::lease::Lease;
 use super::membership::MembershipLog;
 use super::release::ReleaseFeed;
 use super::v1;
-use crate::control::{EventLog, FairShare, Stored, StoredVersion, is_forced_term, skip_counter};
+use crate::control::{
+    AUTHORITY_FORMAT, EventLog, FairShare, Stored, StoredVersion, is_forced_term, skip_counter,
+};
 use crate::timeline::{MAX_UNSEEN_LEAD, TimelineConfig};
 
 /// How far the ceiling is above the present.
@@ -73,7 +76,6 @@ pub(super) struct Batch {
     /// Each with the principal that sent it.
     pub requests: Vec<(Arc<str>, AuthorityRequest)>,
     /// How far `present` is ahead of the wall clocks.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub lead: Duration,
 }
 
@@ -103,16 +105,19 @@ pub(crate) struct AuthorityState {
     pub(super) released_tokens: VecDeque<IdempotencyToken>,
     pub(super) latest_jump: Option<TimelineJump>,
     /// The latest batch's `lead`. The timeline keeps most of it while this replica is down.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) lead: Duration,
 }
 
 impl Stored for Command {
     type V1 = v1::Command;
+    const FORMAT: &FormatHistory = &AUTHORITY_FORMAT;
+    const ROOTS: [&str; 2] = ["EntryV1", "Entry"];
 }
 
 impl Stored for AuthorityState {
     type V1 = v1::State;
+    const FORMAT: &FormatHistory = &AUTHORITY_FORMAT;
+    const ROOTS: [&str; 2] = ["StateV1", "State"];
 }
 
 impl AuthorityState {

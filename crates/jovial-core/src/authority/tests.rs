@@ -428,6 +428,11 @@ fn open_every_stored_version() {
 }
 
 #[test]
+fn match_the_stored_schema() {
+    crate::control::check_stored_schema::<Command, AuthorityState>("schemas/authority");
+}
+
+#[test]
 fn replay_stored_version_3() {
     let file = include_bytes!("../control/golden/authority.v3");
     crate::control::replay_golden_steps(file, AuthorityState::apply_command);

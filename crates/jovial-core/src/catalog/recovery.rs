@@ -32,10 +32,8 @@ pub(super) struct Reconciliation {
     adopted: Vec<(GroupId, CollectionCopy)>,
     missing: Vec<CollectionId>,
     /// The highest id that a partition has deleted.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_deleted: CollectionId,
     /// Empty, except in stored version 3.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub ahead_intervals: Vec<HashedInterval>,
 }
 

@@ -9,6 +9,7 @@ use jovial_proto::control::{
     ControlResponse, EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota,
     RestoreStep, TenantEntry, Topology, get_token_outcome_count,
 };
+use jovial_types::schema::FormatHistory;
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use super::tombstones::Tombstones;
 use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
-    EventLog, RECOVERY_SKIP, Stored, StoredVersion, is_forced_term, skip_counter,
+    CATALOG_FORMAT, EventLog, RECOVERY_SKIP, Stored, StoredVersion, is_forced_term, skip_counter,
 };
 
 /// The number of mutations whose retries are recognized.
@@ -119,29 +120,21 @@ pub(crate) struct CatalogState {
     pub(super) version_1_moves: BTreeSet<CollectionId>,
     pub(super) events: EventLog,
     /// `last_collection` before the latest recovery. No lost entry has created a collection up to it.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) last_known_collection: CollectionId,
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) restores: Restores,
     /// Empty from the first entry of version 4 on.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) ahead_intervals: AheadIntervals,
     /// They serve no reads, so they get no new collections.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) damaged_partitions: BTreeSet<GroupId>,
     /// The number of collection ids that the initialization left to an earlier cluster.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) earlier_cluster_id_count: u32,
     /// A replica may lack the latest recovery. A recovery from it would skip to the same ids, so no
     /// collection or node gets one yet.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) has_unconfirmed_recovery: bool,
     /// The lowest id that a restore has published since the first `RecordEarlierCluster`.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) first_restored_collection: Option<CollectionId>,
     /// `last_collection` before the first entry of version 3. The earlier versions did not record
     /// which collections a restore published.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) last_legacy_collection: Option<CollectionId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
@@ -155,10 +148,14 @@ pub(crate) struct CatalogState {
 
 impl Stored for Command {
     type V1 = v1::Command;
+    const FORMAT: &FormatHistory = &CATALOG_FORMAT;
+    const ROOTS: [&str; 2] = ["EntryV1", "Entry"];
 }
 
 impl Stored for CatalogState {
     type V1 = v1::State;
+    const FORMAT: &FormatHistory = &CATALOG_FORMAT;
+    const ROOTS: [&str; 2] = ["StateV1", "State"];
 }
 
 impl CatalogState {

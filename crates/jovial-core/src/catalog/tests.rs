@@ -677,6 +677,11 @@ fn open_stored_version_2() {
 }
 
 #[test]
+fn match_the_stored_schema() {
+    crate::control::check_stored_schema::<Command, CatalogState>("schemas/catalog");
+}
+
+#[test]
 fn replay_stored_version_3() {
     let file = include_bytes!("../control/golden/catalog.v3");
     crate::control::replay_golden_steps(file, CatalogState::apply_command);

@@ -27,9 +27,11 @@ pub use message::{
 };
 pub use plane::{ControlPlane, ControlStats, force_quorum};
 pub(crate) use queries::Queries;
-pub(crate) use stored::{Stored, StoredVersion};
+pub(crate) use stored::{AUTHORITY_FORMAT, CATALOG_FORMAT, Stored, StoredVersion};
 #[cfg(test)]
-pub(crate) use stored::{parse_golden_file, parse_golden_steps, replay_golden_steps};
+pub(crate) use stored::{
+    check_stored_schema, parse_golden_file, parse_golden_steps, replay_golden_steps,
+};
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.
 pub(crate) const RECOVERY_SKIP: u64 = 10_000_000;

@@ -1,13 +1,32 @@
 //! The versioned encoding of the control groups' log entries and checkpoints.
 //!
 //! Version 1 (up to release 0.3.0) is bare postcard. Later versions start with [`MAGIC`] and the
-//! version. The files in `golden/` pin every released version. A field of version 3, in a wire type
-//! too, has [`jovial_types::deserialize_since_version_3`].
+//! version. `schemas/` defines each version, and the files in `golden/` pin the results of its entries.
 
 use bytes::Bytes;
-use jovial_types::decode_stored;
+use jovial_types::schema::FormatHistory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+pub(crate) static AUTHORITY_FORMAT: FormatHistory = FormatHistory::new(
+    &[
+        (1, include_str!("../../schemas/authority/1.toml")),
+        (2, include_str!("../../schemas/authority/2.toml")),
+        (3, include_str!("../../schemas/authority/3.toml")),
+        (4, include_str!("../../schemas/authority/4.toml")),
+    ],
+    &[],
+);
+
+pub(crate) static CATALOG_FORMAT: FormatHistory = FormatHistory::new(
+    &[
+        (1, include_str!("../../schemas/catalog/1.toml")),
+        (2, include_str!("../../schemas/catalog/2.toml")),
+        (3, include_str!("../../schemas/catalog/3.toml")),
+        (4, include_str!("../../schemas/catalog/4.toml")),
+    ],
+    &[],
+);
 
 /// A padded varint, which postcard never writes. Every value of version 1 starts with a varint.
 const MAGIC: [u8; 2] = [0x80, 0x00];
@@ -29,9 +48,15 @@ impl StoredVersion {
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     type V1: DeserializeOwned + Into<Self>;
 
+    const FORMAT: &FormatHistory;
+    /// The names of `V1` and of this type in the schemas.
+    const ROOTS: [&str; 2];
+
     fn encode(&self) -> Bytes {
-        let header = vec![MAGIC[0], MAGIC[1], StoredVersion::CURRENT as u8];
-        postcard::to_extend(self, header).expect("a stored value encodes").into()
+        let version = StoredVersion::CURRENT as u8;
+        let header = [MAGIC[0], MAGIC[1], version];
+        let encoded = Self::FORMAT.encode((Self::ROOTS[1], version.into()), &header, self);
+        encoded.expect("the latest version has every value").into()
     }
 
     /// Panics if `data`, whose checksum is valid, is from a later release. Skipping it would make
@@ -46,14 +71,29 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     }
 
     fn try_decode(data: &[u8]) -> Option<(StoredVersion, Self)> {
-        match data.strip_prefix(&MAGIC) {
-            None => Some((StoredVersion::V1, decode_stored::<Self::V1>(1, data)?.into())),
-            Some([2, body @ ..]) => Some((StoredVersion::V2, decode_stored(2, body)?)),
-            Some([3, body @ ..]) => Some((StoredVersion::V3, decode_stored(3, body)?)),
-            Some([4, body @ ..]) => Some((StoredVersion::V4, decode_stored(4, body)?)),
-            Some(_) => None,
-        }
+        let (version, body) = match data.strip_prefix(&MAGIC) {
+            None => {
+                let value: Self::V1 = Self::FORMAT.decode((Self::ROOTS[0], 1), data)?;
+                return Some((StoredVersion::V1, value.into()));
+            }
+            Some([2, body @ ..]) => (StoredVersion::V2, body),
+            Some([3, body @ ..]) => (StoredVersion::V3, body),
+            Some([4, body @ ..]) => (StoredVersion::V4, body),
+            Some(_) => return None,
+        };
+        Some((version, Self::FORMAT.decode((Self::ROOTS[1], version as u32), body)?))
     }
+}
+
+/// Checks the types of a group against its latest schema in `directory`.
+#[cfg(test)]
+pub(crate) fn check_stored_schema<Command: Stored, State: Stored>(directory: &str) {
+    let tracer = jovial_types::schema::Tracer::default()
+        .add_root::<Command>(Command::ROOTS[1])
+        .add_root::<State>(State::ROOTS[1])
+        .add_root::<Command::V1>(Command::ROOTS[0])
+        .add_root::<State::V1>(State::ROOTS[0]);
+    State::FORMAT.check_schema(&tracer.finish(), directory);
 }
 
 /// A file of `golden/`: log entries, and the checkpoint that their writer took after them.

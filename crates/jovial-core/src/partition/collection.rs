@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::{
-    CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Retired, Timestamp,
+    CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -53,27 +53,19 @@ pub struct Collection {
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
     pub name: Arc<str>,
     pub move_count: u32,
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
-    pub stable_upper: Retired<Timestamp>,
     /// The source is a view, whose upper never passes the present: its latest append was marked as
     /// derived, or it was created hidden and has had none.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub is_derived: bool,
     /// For each other partition, the latest commit on this table that may have written there too.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub shared_commits: BTreeMap<GroupId, Timestamp>,
     /// `last_write` before the first write under the rules of version 3, or `None` until that write.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_legacy_write: Option<Timestamp>,
     /// The start of a lost interval in which another partition may have served the table, or in which
     /// it has a write that may have been refused, until it is accepted.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub outdated_at: Option<Timestamp>,
     /// Below this, another history of a source's name may have answered without a history version.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_4")]
     pub unversioned_since: Timestamp,
     /// Only an earlier cluster can have had another history of the name.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_4")]
     pub is_first_history: bool,
 }
 
@@ -110,7 +102,6 @@ impl Collection {
             unconfirmed_append: Default::default(),
             name: Arc::default(),
             move_count: 0,
-            stable_upper: Retired::default(),
             is_derived: false,
             shared_commits: BTreeMap::new(),
             last_legacy_write: None,

@@ -145,7 +145,6 @@ pub struct TransactionId {
     pub sequence: u64,
     /// A hash of all parts of a transaction, or 0 for a mutation. If a client uses one sequence number
     /// twice, no vote or outcome of one transaction then counts for the other.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub digest: u64,
 }
 
@@ -188,7 +187,6 @@ pub struct Transaction {
     /// it can check for all replicas because it knows every entry that precedes this one.
     pub conflict: Option<Box<Refusal>>,
     /// That of its [`TransactionId`].
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub digest: u64,
 }
 

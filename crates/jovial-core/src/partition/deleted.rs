@@ -1,10 +1,8 @@
 //! What a partition remembers of the dropped collections that it has deleted, for a catalog that
 //! has lost their entries.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use jovial_proto::control::AheadInterval;
 use jovial_types::CollectionId;
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +29,6 @@ impl DeletedCollections {
         }
     }
 }
-
-/// The form in stored version 3 of what that version also remembered of them.
-pub(super) type AheadRecords = (Vec<AheadRecord>, BTreeMap<String, AheadRecord>);
-type AheadRecord = (CollectionId, Arc<str>, AheadInterval, u32);
 
 impl Partition {
     /// Lists the deleted collections that it remembers.

@@ -30,7 +30,6 @@ struct HoldSet {
     acquired_at: Timestamp,
     /// Never empty.
     sinces: CollectionTimes,
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     gap_protection: GapProtection,
     /// Empty, or for each of `sinces` a timestamp that is at least as high.
     #[serde(skip)]

@@ -100,7 +100,6 @@ pub struct MovedCollection {
     pub watermarks: Vec<(LeaseId, u64)>,
     pub jumps: TimelineJumps,
     /// The latest commit that may also have written a table which stays at the origin.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_origin_commit: Timestamp,
 }
 

@@ -19,7 +19,6 @@ struct Stage {
     /// The stamp of the latest chunk.
     changed_at: Timestamp,
     /// The lowest and the highest timestamp, if the rows have their own.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     bounds: Option<(Timestamp, Timestamp)>,
 }
 

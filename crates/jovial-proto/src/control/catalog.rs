@@ -171,7 +171,6 @@ pub struct CollectionEntry {
     pub is_hidden: bool,
     /// The partition that `arrival` came from. It keeps its frozen copy until every voter of
     /// `partition` has the collection, in case a forced recovery loses the import.
-    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub former_owner: Option<GroupId>,
 }
 

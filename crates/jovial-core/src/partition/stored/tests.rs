@@ -86,3 +86,21 @@ fn refuse_truncated_payloads_and_unknown_versions() {
         }
     }
 }
+
+#[test]
+fn match_the_stored_schema() {
+    let tracer = jovial_types::schema::Tracer::default()
+        .add_root::<Entry>("Entry")
+        .add_root::<Partition>("State")
+        .add_root::<version_1::Entry>("EntryV1")
+        .add_root::<version_1::Partition>("StateV1");
+    FORMAT.check_schema(&tracer.finish(), "schemas/partition");
+}
+
+#[test]
+fn give_holds_of_version_2_the_default_gap_protection() {
+    let steps = parse_golden_steps(include_bytes!("version_2.bin"));
+    let list_holds = |(state, ..): &(Bytes, _, _)| Partition::decode(state).list_holds(&[], None);
+    let sets = Vec::from_iter(steps.iter().flat_map(list_holds).flat_map(|page| page.sets));
+    assert!(!sets.is_empty() && sets.iter().all(|set| set.gap_protection == <_>::default()));
+}
