@@ -149,7 +149,9 @@ def test_resume_listen_that_was_idle_for_longer_than_timeout(
             return any(call.rpc._state.initial_metadata for call in listens)
 
         clock.monotonic = lambda: time.monotonic() - 3600
-        batch = executor.submit(next, listener.listen(name, from_timestamp=1))
+        version = client.describe_collection(name).history_version
+        batches = listener.listen(name, from_timestamp=1, history_version=version)
+        batch = executor.submit(next, batches)
         wait_until(has_started)
         clock.monotonic = time.monotonic
         proxy.is_mute = True
@@ -166,7 +168,8 @@ def test_exclude_recreated_source_from_moved_hold(
 ) -> None:
     replaced, kept = f"{table}-replaced", f"{table}-kept"
     client.create_collections(replaced, kept, kind="source")
-    with client.hold(replaced, kept, timestamp=5) as hold:
+    versions = {name: client.describe_collection(name).history_version for name in (replaced, kept)}
+    with client.hold(replaced, kept, timestamp=jovial.Position(5, versions)) as hold:
         first_grant = hold._grant
         client.drop_collections(replaced)
         client.create_collections(replaced, kind="source")
