@@ -233,3 +233,14 @@ pub fn find_records<'a>(
     }
     records
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn match_the_stored_schema() {
+        let tracer = jovial_types::schema::Tracer::default().add_root::<Operation>("Operation");
+        tracer.finish().check_file("schema.toml");
+    }
+}

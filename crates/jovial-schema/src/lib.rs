@@ -46,3 +46,30 @@ pub fn get_encoded_size(value: &(impl serde::Serialize + ?Sized)) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("the value is serializable")
 }
+
+/// Passes the encoding of `value` to `visit`, without the integers, lengths and tags that are 0. A hash
+/// of these bytes stays the same when a later version adds fields, while those have their zero values.
+pub fn visit_nonzero_bytes(value: &(impl serde::Serialize + ?Sized), visit: impl FnMut(&[u8])) {
+    struct NonzeroBytes<F>(F);
+
+    impl<F: FnMut(&[u8])> postcard::ser_flavors::Flavor for NonzeroBytes<F> {
+        type Output = ();
+
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            if bytes != [0] {
+                self.0(bytes);
+            }
+            Ok(())
+        }
+
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.try_extend(&[byte])
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+
+    postcard::serialize_with_flavor(value, NonzeroBytes(visit)).expect("the value is serializable")
+}

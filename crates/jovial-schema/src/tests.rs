@@ -136,3 +136,16 @@ fn refuse_a_change_to_a_frozen_file() {
     std::fs::write(&file, schema.format_file()).unwrap();
     trace_schema::<NewMessage>().check_file(&file);
 }
+
+#[test]
+fn visit_the_same_bytes_after_zero_fields_are_added() {
+    fn list_bytes(value: impl Serialize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        visit_nonzero_bytes(&value, |part| bytes.extend(part));
+        bytes
+    }
+    let original = list_bytes((256_u64, "a\0"));
+    assert_eq!(list_bytes((None::<u8>, 256_u64, Duration::ZERO, "a\0", "", false)), original);
+    assert_ne!(list_bytes((256_u64, "a\0", true)), original);
+    assert_ne!(list_bytes((256_u64, "\0a")), original);
+}

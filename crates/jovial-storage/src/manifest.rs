@@ -211,3 +211,16 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn match_the_stored_schema() {
+        let tracer = jovial_types::schema::Tracer::default()
+            .add_root::<(Manifest, Vec<Salt>)>("Manifest")
+            .add_root::<Vec<crate::batch::Run>>("BatchDirectory");
+        tracer.finish().check_file("schema.toml");
+    }
+}

@@ -157,8 +157,9 @@ impl TransactionId {
             parts.iter_mut().for_each(|part| part.metadata_versions.retain(|it| !is_mask(it)));
             return Self::from_commit(attempt, &parts);
         }
-        let hasher =
-            postcard::to_io(parts, Xxh3Default::new()).expect("a hasher accepts every write");
+        // Nodes of two releases need the same digest too. So mask any field that a conversion may discard.
+        let mut hasher = Xxh3Default::new();
+        jovial_types::schema::visit_nonzero_bytes(parts, |bytes| hasher.update(bytes));
         Self { digest: hasher.digest(), ..attempt.into() }
     }
 

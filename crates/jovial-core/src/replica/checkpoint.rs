@@ -62,3 +62,16 @@ impl CheckpointState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn match_the_stored_schema() {
+        let tracer = jovial_types::schema::Tracer::default()
+            .add_root::<CheckpointMetadata>("CheckpointMetadata")
+            .add_root::<Membership>("MembershipEntry");
+        tracer.finish().check_file("schemas/replica.toml");
+    }
+}
