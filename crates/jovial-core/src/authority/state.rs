@@ -212,7 +212,12 @@ impl AuthorityState {
     /// and has started blank nodes in their places.
     fn recover(&mut self, version: StoredVersion, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
         self.present = self.timeline.ceiling.max(wall) + RECOVERY_TIME_SKIP;
-        self.timeline.ceiling = self.present + CEILING_MARGIN;
+        // As in a new cluster, a replica that starts under this ceiling has no estimate to jump to.
+        self.timeline.ceiling = if version >= StoredVersion::V4 {
+            self.present.next()
+        } else {
+            self.present + CEILING_MARGIN
+        };
         let now = if version > StoredVersion::V1 { self.present } else { Timestamp::MIN };
         let skip = |value| skip_counter(value, now);
         self.timeline.generation = skip(self.timeline.generation);
