@@ -8,9 +8,6 @@ use tokio::time::Instant;
 use crate::random;
 
 const MAX_DELAY: Duration = Duration::from_millis(400);
-/// A call that has waited for less than this, as in a failover, is sent as soon as it can be.
-const MIN_PACED_WAIT: Duration = Duration::from_millis(500);
-const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(2);
 
 /// A jittered delay of about an eighth of the time spent so far. Retries thin out exponentially,
 /// and an outage is prolonged by at most that fraction.
@@ -73,13 +70,6 @@ pub(crate) fn align_instant(instant: Instant, window: Duration) -> Instant {
         + Duration::from_millis(
             (elapsed_ms + phase_ms + 1).next_multiple_of(1 << exponent) - phase_ms,
         )
-}
-
-/// Returns the further delay of a call that has waited `outage_wait` for an unreachable partition.
-/// A backlog is thus sent newest first, at eight times the rate at which it arose.
-pub(crate) fn get_backlog_delay(outage_wait: Duration) -> Duration {
-    let delay = outage_wait.saturating_sub(MIN_PACED_WAIT) / 8;
-    if delay > MAX_BACKLOG_DELAY { MAX_BACKLOG_DELAY.mul_f64(random::draw()) } else { delay }
 }
 
 /// Scales `delay` by a random factor between 0.75 and 1.25.

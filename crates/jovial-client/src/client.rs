@@ -19,7 +19,6 @@ use crate::clock::TimelineClock;
 use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
 use crate::retry::Effect;
-use crate::throttle::Throttle;
 use crate::transaction::RecentCommits;
 use crate::transport::{Call, Failure, Router, extract_response};
 
@@ -49,7 +48,6 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub names: NameCache,
     pub leases: LeaseRegistry,
-    pub throttle: Throttle,
     pub recent_commits: RecentCommits,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
@@ -107,7 +105,6 @@ impl Client {
             router,
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
-            throttle: Throttle::new(Handle::current()),
             recent_commits: RecentCommits::default(),
             clock: Arc::default(),
             counters: Arc::default(),

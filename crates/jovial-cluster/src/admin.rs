@@ -48,9 +48,7 @@ impl AdminClient {
             let dialled = self.address_map.translate(address);
             let (connection, _) = jovial_net::connect(dialled, &self.security, &hello).await?;
             let (mut reader, sender) = connection.split(usize::MAX);
-            sender
-                .send(&RequestFrame { id: 1, request })
-                .map_err(|error| fail(error.to_string()))?;
+            sender.send(&RequestFrame::new(1, request)).map_err(|error| fail(error.to_string()))?;
             let frame = reader.receive::<ResponseFrame>().await;
             Ok(frame.map_err(|error| fail(error.to_string()))?.result)
         };

@@ -143,6 +143,8 @@ pub enum Input {
     DataRequest {
         caller: Caller,
         request: DataRequest,
+        /// How much longer the client waits.
+        timeout: std::time::Duration,
     },
     /// It gets exactly one `Reply`. `principal` is the identity of the caller's credential.
     ControlRequest {
@@ -173,6 +175,10 @@ pub enum Output {
         caller: Caller,
         result: Result<Response, Rejection>,
     },
+    /// The request of `caller` has waited for credits until now.
+    Started {
+        caller: Caller,
+    },
     /// Reads one page from the data of `group` as the preceding outputs left it, and sends it to
     /// `caller` as `DataResponse::Page`.
     Read {
@@ -180,7 +186,7 @@ pub enum Output {
         group: GroupId,
         timestamp: Timestamp,
         query: Query,
-        /// The read's share of the leader's limits, to drop once the page is read.
+        /// The read's share of the leader's memory, to drop once the page is read.
         permit: Option<Permit>,
     },
     Log(LogCommand),

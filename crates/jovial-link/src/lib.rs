@@ -4,7 +4,9 @@
 #![warn(missing_docs)]
 
 mod failure_detector;
+mod fair_queue;
 mod scheduler;
 
 pub use failure_detector::{FailureDetector, RunningClock};
+pub use fair_queue::FairQueue;
 pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteBudget, WriteClass};

@@ -12,7 +12,7 @@
 //! let hello = Hello { purpose: Purpose::Client, cluster_id: None };
 //! let (connection, _welcome) = connect("127.0.0.1:7400", &Security::plaintext(), &hello).await?;
 //! let (mut reader, sender) = connection.split(usize::MAX);
-//! sender.send(&RequestFrame { id: 1, request: Request::Admin(AdminRequest::Ping) })?;
+//! sender.send(&RequestFrame::new(1, Request::Admin(AdminRequest::Ping)))?;
 //! let response: ResponseFrame = reader.receive().await?;
 //! # Ok(()) }
 //! ```

@@ -275,7 +275,7 @@ impl Node {
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
         let mut data = DataPlane::new(&config, now, restored, topology);
         let limits = AdmissionLimits {
-            min_cost: environment.scenario.admission_limit,
+            max_cost: environment.scenario.max_grant,
             ..AdmissionLimits::default()
         };
         control.set_admission_limits(limits);
@@ -561,7 +561,7 @@ impl Node {
         for (Caller { connection, request_id: id, .. }, frame) in frames {
             process.get_thread(PlaneKind::Data).spend_time(environment.now, FRAME_COST);
             let result = Ok(Response::Frontier(frame));
-            environment.send_response(connection, ResponseFrame { id, result });
+            environment.send_response(connection, ResponseFrame::new(id, result));
         }
         (process.publisher.subscriber_count() > 0).then_some(deadline)
     }
@@ -578,6 +578,7 @@ impl Node {
             Output::Reply { caller, result } => {
                 process.requests.respond(environment, caller, result)
             }
+            Output::Started { caller } => process.requests.record_start(environment.now, caller),
             Output::Read { caller, group, timestamp, query, permit: _permit } => {
                 let result = process.engine.read_page(
                     group,

@@ -88,7 +88,8 @@ pub struct Scenario {
     pub max_link_delay: Duration,
     /// The deadline of a client's call. A short one makes faults cause indeterminate outcomes.
     pub call_timeout: Duration,
-    pub admission_limit: u64,
+    /// The most cost that a leader lets one gateway have in flight.
+    pub max_grant: u64,
     pub max_catalog_outcomes: usize,
     pub sync_latency: Duration,
     pub log_memory_bytes: usize,
@@ -126,7 +127,7 @@ impl Scenario {
             network_latency: Duration::from_micros(200),
             sync_latency: Duration::from_millis(2),
             call_timeout: Duration::from_secs(10),
-            admission_limit: 4096,
+            max_grant: 32_768,
             max_catalog_outcomes: 1000,
             log_memory_bytes: 128 << 20,
             page_row_count: 1000,
@@ -204,7 +205,7 @@ impl Scenario {
             max_link_delay: Duration::MAX,
             call_timeout: choose_millis(random, &[300, 1000, 2500]),
             max_catalog_outcomes: choose(random, &[2, 1000]),
-            admission_limit: choose(random, &[16, 4096, 4096]),
+            max_grant: choose(random, &[16, 32_768, 32_768]),
             network_latency: Duration::from_micros(choose(random, &[50, 500, 3000])),
             sync_latency: Duration::from_micros(choose(random, &[200, 2000, 15_000])),
             log_memory_bytes: choose(random, &[32 << 10, 128 << 10, 128 << 20])
@@ -230,13 +231,7 @@ impl Scenario {
         // A leader with a round trip of 240 ms stays. Its commits exceed the shortest timeouts and
         // the lowest limits, so these are as in production. A move refuses staged writes for up to
         // 5 s even without a fault.
-        let (call_timeout, admission_limit) = (Duration::from_secs(10), 4096);
-        Self {
-            call_timeout,
-            admission_limit,
-            log_memory_bytes: 128 << 20,
-            has_moves: false,
-            ..scenario
-        }
+        let (call_timeout, max_grant) = (Duration::from_secs(10), 32_768);
+        Self { call_timeout, max_grant, log_memory_bytes: 128 << 20, has_moves: false, ..scenario }
     }
 }

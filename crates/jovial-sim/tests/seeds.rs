@@ -136,7 +136,7 @@ fn keep_promises_of_moves_on_slow_networks() {
 fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
     assert_commits_on_slow_networks(5, |seed, scenario| {
         scenario.call_timeout = Duration::from_millis([300, 1000, 2500][seed % 3]);
-        scenario.admission_limit = [16, 4096][seed / 3];
+        scenario.max_grant = [16, 32_768][seed / 3];
         scenario.log_memory_bytes = [32 << 10, 128 << 20][seed % 2];
     });
 }
@@ -148,7 +148,7 @@ fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Dura
         let summary = run_modified_seed(seed, selection, |scenario| {
             scenario.call_timeout = Duration::from_millis(300);
             scenario.max_link_delay = max_link_delay;
-            (scenario.admission_limit, scenario.log_memory_bytes) = (16, 32 << 10);
+            (scenario.max_grant, scenario.log_memory_bytes) = (16, 32 << 10);
         });
         assert!(summary.longest_commit_wait.as_secs() < 5, "a commit waited for 5 s: seed={seed}");
     }

@@ -15,7 +15,7 @@ use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::FrontierRequest;
-use jovial_proto::{Rejection, Request, RequestFrame, Response};
+use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::Error;
 use jovial_types::limits::MAX_FRAME_BYTES;
 use rustc_hash::FxHashMap;
@@ -25,7 +25,7 @@ use crate::frontier::FrontierEvent;
 use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
-use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, Timing};
+use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, is_timed};
 
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
 const MAX_RENEWAL_CONNECTION_DURATION: Duration = Duration::from_secs(2);
@@ -114,8 +114,8 @@ impl ClientConnection {
         let Err(error) = self.receive_requests(&mut reader).await;
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(principal = %self.client.requester.principal, %error, "closing a client connection");
-            self.client
-                .enqueue_response(0, Err(Rejection::Failed(Error::invalid(error.to_string()))));
+            let rejection = Rejection::Failed(Error::invalid(error.to_string()));
+            self.client.enqueue_response(&ResponseFrame::new(0, Err(rejection)));
             self.client.sender.flush();
             // Closing with unread input would reset the connection, and could discard the error.
             let _ =
@@ -173,17 +173,17 @@ impl ClientConnection {
         }
     }
 
-    fn handle_frame(&mut self, RequestFrame { id, request }: RequestFrame, frame_bytes: usize) {
-        if let Err(rejection) = self.route_request(id, request, frame_bytes) {
-            self.client.enqueue_response(id, Err(rejection));
+    fn handle_frame(&mut self, frame: RequestFrame, frame_bytes: usize) {
+        let id = frame.id;
+        if let Err(rejection) = self.route_request(frame, frame_bytes) {
+            self.client.enqueue_response(&ResponseFrame::new(id, Err(rejection)));
             self.has_own_responses = true;
         }
     }
 
     fn route_request(
         &mut self,
-        id: u64,
-        request: Request,
+        RequestFrame { id, timeout_ms, request }: RequestFrame,
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
         if self.client.pending_request_count.load(Ordering::Relaxed) >= MAX_PENDING_REQUESTS {
@@ -198,7 +198,9 @@ impl ClientConnection {
             Request::Data(_) | Request::Frontier(_) if self.is_heartbeat => Err(Rejection::Failed(
                 Error::invalid("a heartbeat connection carries control requests only"),
             )),
-            Request::Data(request) => self.route_data_request(id, request, frame_bytes),
+            Request::Data(request) => {
+                self.route_data_request((id, timeout_ms), request, frame_bytes)
+            }
             Request::Frontier(request) => self.route_frontier_request(id, request),
         }
     }
@@ -206,7 +208,10 @@ impl ClientConnection {
     fn route_admin_request(&mut self, id: u64, request: AdminRequest) -> Result<(), Rejection> {
         authorize_admin(&self.client.requester.principal, &request)?;
         if matches!(request, AdminRequest::Ping) {
-            self.client.enqueue_response(id, Ok(Response::Admin(AdminResponse::Pong)));
+            self.client.enqueue_response(&ResponseFrame::new(
+                id,
+                Ok(Response::Admin(AdminResponse::Pong)),
+            ));
             self.has_own_responses = true;
             return Ok(());
         }
@@ -237,7 +242,7 @@ impl ClientConnection {
 
     fn route_data_request(
         &mut self,
-        id: u64,
+        (id, timeout_ms): (u64, u32),
         mut request: DataRequest,
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
@@ -250,11 +255,12 @@ impl ClientConnection {
         )?;
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));
-        responder.timing = Timing::start(&request);
+        responder.is_timed = is_timed(&request);
         if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
             responder.write_class = WriteClass::Background;
         }
-        self.data_requests.push(Event::DataRequest(responder, request));
+        let deadline = responder.decoded_at + Duration::from_millis(timeout_ms.into());
+        self.data_requests.push(Event::DataRequest(responder, request, deadline));
         Ok(())
     }
 

@@ -40,8 +40,6 @@ pub struct StoreConfig {
     pub rebuild_delay: Duration,
     /// The most small packets per second to all relays together, and from them. More lowers latency.
     pub relay_packet_rate: u32,
-    /// The table writes that may always be in flight. The limit grows with the measured throughput.
-    pub admission_limit: u64,
     /// The threads that decode client requests. With 0 the data thread does that, and sends replies
     /// and frames too, which is faster where a woken thread waits for a core. See
     /// `journal/small-machines.md`.
@@ -73,7 +71,6 @@ impl Default for StoreConfig {
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             relay_packet_rate: 750 * core_count.min(16) as u32,
-            admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: usize::from(core_count > 2),
         }
     }
@@ -116,7 +113,6 @@ impl StoreConfig {
         );
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
         ensure!(self.relay_packet_rate > 0, "relay-packet-rate must be above 0");
-        ensure!(self.admission_limit > 0, "admission-limit must be above 0");
         ensure!(self.client_threads <= 64, "client-threads must be at most 64");
         Ok(())
     }

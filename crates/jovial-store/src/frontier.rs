@@ -129,7 +129,7 @@ impl FrontierDriver {
 
     fn send_frame(&mut self, caller: Caller, response: Response) {
         let sender = &self.senders[&caller.connection];
-        let frame = ResponseFrame { id: caller.request_id, result: Ok(response) };
+        let frame = ResponseFrame::new(caller.request_id, Ok(response));
         let Some(frame_bytes) = self.limits.responses.enqueue_frame(sender, &frame) else { return };
         self.counters.frontier_messages.fetch_add(1, Ordering::Relaxed);
         self.counters.frontier_bytes.fetch_add(frame_bytes as u64, Ordering::Relaxed);

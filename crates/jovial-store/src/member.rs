@@ -82,9 +82,10 @@ impl Member {
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
         let mut data = DataPlane::new(&create_config(), now, restored, topology);
-        let (min_cost, max_bytes) = (node.config.admission_limit, node.config.get_memory_share(16));
-        control.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
-        data.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
+        let max_bytes = node.config.get_memory_share(16);
+        let limits = AdmissionLimits { max_bytes, ..AdmissionLimits::default() };
+        control.set_admission_limits(limits);
+        data.set_admission_limits(limits);
         // The control plane has a budget of its own, so that load cannot delay a lease.
         let budgets = (create_write_budget(), node.write_budget.clone());
         node.runtimes

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Instant;
 
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
@@ -61,7 +62,8 @@ type Inspection = Box<dyn FnOnce(&mut dyn Any) + Send>;
 
 pub enum Event {
     Input(Input),
-    DataRequest(Responder, DataRequest),
+    /// With the time at which the client stops waiting.
+    DataRequest(Responder, DataRequest, Instant),
     ControlRequest(Responder, ControlRequest),
     Link(LinkEvent),
     Inspect(Inspection),
@@ -176,11 +178,10 @@ impl PlaneDriver {
     ) {
         let input = match event {
             Event::Input(input) => input,
-            Event::DataRequest(mut responder, request) => {
-                if let Some(timing) = &mut responder.timing {
-                    timing.started_at = self.member.clock.to_instant(now.monotonic);
-                }
-                Input::DataRequest { caller: self.register_caller(responder), request }
+            Event::DataRequest(mut responder, request, deadline) => {
+                responder.started_at = self.member.clock.to_instant(now.monotonic);
+                let timeout = deadline - responder.started_at;
+                Input::DataRequest { caller: self.register_caller(responder), request, timeout }
             }
             Event::ControlRequest(responder, request) => {
                 let principal = responder.client.requester.identity.clone();
@@ -216,6 +217,11 @@ impl PlaneDriver {
             Output::Reply { caller, result } => {
                 if let Some(responder) = self.responders.remove(&caller.request_id) {
                     self.respond(now, responder, result);
+                }
+            }
+            Output::Started { caller } => {
+                if let Some(responder) = self.responders.get_mut(&caller.request_id) {
+                    responder.started_at = member.clock.to_instant(now);
                 }
             }
             Output::Read { caller, group, timestamp, query, permit } => {

@@ -40,8 +40,8 @@ impl ClientHandle {
     }
 
     /// Queues a response until the next `sender.flush()`. Drops it if the connection is closed.
-    pub fn enqueue_response(&self, id: u64, result: Result<Response, Rejection>) {
-        let counter = match &result {
+    pub fn enqueue_response(&self, frame: &ResponseFrame) {
+        let counter = match &frame.result {
             Ok(Response::Data(DataResponse::Outcome(Outcome::Committed(_)))) => {
                 Some(&self.counters.commits)
             }
@@ -54,7 +54,7 @@ impl ClientHandle {
             _ => None,
         };
         counter.map(|counter| counter.fetch_add(1, Ordering::Relaxed));
-        self.limits.responses.enqueue_frame(&self.sender, &ResponseFrame { id, result });
+        self.limits.responses.enqueue_frame(&self.sender, frame);
     }
 }
 
@@ -70,40 +70,22 @@ pub fn flush_clients(clients: &Mailbox<Arc<ClientHandle>>) -> ! {
     }
 }
 
-/// When a commit or a read reached each stage.
-pub struct Timing {
-    decoded_at: Instant,
-    /// When the data plane took it.
-    pub started_at: Instant,
-}
-
-impl Timing {
-    /// Returns `None` for a request whose latency is not recorded.
-    pub fn start(request: &DataRequest) -> Option<Self> {
-        let is_recorded = match request {
-            DataRequest::Read(read) => read.query.updates_after.is_none(),
-            _ => matches!(request, DataRequest::Commit { .. }),
-        };
-        is_recorded.then(Instant::now).map(|now| Self { decoded_at: now, started_at: now })
-    }
-
-    fn record(&self, response: &Response, counters: &Counters) {
-        let total = self.decoded_at.elapsed();
-        if matches!(response, Response::Data(DataResponse::Page(_))) {
-            return counters.read_latency.record(total);
-        }
-        let queued = self.started_at - self.decoded_at;
-        counters.commit_latency.record(total);
-        counters.commit_queue_latency.record(queued);
-        counters.commit_replication_latency.record(total.saturating_sub(queued));
+/// Returns whether the latency of `request` is recorded.
+pub fn is_timed(request: &DataRequest) -> bool {
+    match request {
+        DataRequest::Read(read) => read.query.updates_after.is_none(),
+        _ => matches!(request, DataRequest::Commit { .. }),
     }
 }
 
 /// An admitted request that awaits its response.
 pub struct Responder {
     pub client: Arc<ClientHandle>,
-    pub timing: Option<Timing>,
+    pub is_timed: bool,
     pub write_class: WriteClass,
+    pub decoded_at: Instant,
+    /// `decoded_at` plus the time that the request has waited for load.
+    pub started_at: Instant,
     request_id: u64,
     _permit: Option<Permit>,
 }
@@ -111,16 +93,37 @@ pub struct Responder {
 impl Responder {
     pub fn new(client: Arc<ClientHandle>, request_id: u64, permit: Option<Permit>) -> Self {
         client.pending_request_count.fetch_add(1, Ordering::Relaxed);
-        Self { client, timing: None, write_class: WriteClass::Client, request_id, _permit: permit }
+        let now = Instant::now();
+        Self {
+            client,
+            is_timed: false,
+            write_class: WriteClass::Client,
+            decoded_at: now,
+            started_at: now,
+            request_id,
+            _permit: permit,
+        }
     }
 
     /// Queues the response. The caller flushes the returned client's sender.
     pub fn respond(self, result: Result<Response, Rejection>) -> Arc<ClientHandle> {
-        if let (Some(timing), Ok(response)) = (&self.timing, &result) {
-            timing.record(response, &self.client.counters);
+        let now = Instant::now();
+        if let (true, Ok(response)) = (self.is_timed, &result) {
+            self.record_latency(now, response);
         }
-        self.client.enqueue_response(self.request_id, result);
+        let frame = ResponseFrame::new(self.request_id, result);
+        self.client.enqueue_response(&frame.with_service_time(now - self.started_at));
         self.client.clone()
+    }
+
+    fn record_latency(&self, now: Instant, response: &Response) {
+        let counters = &self.client.counters;
+        if matches!(response, Response::Data(DataResponse::Page(_))) {
+            return counters.read_latency.record(now - self.decoded_at);
+        }
+        counters.commit_latency.record(now - self.decoded_at);
+        counters.commit_queue_latency.record(self.started_at - self.decoded_at);
+        counters.commit_replication_latency.record(now - self.started_at);
     }
 }
 

@@ -177,7 +177,7 @@ async fn name_cause_of_bad_frame() {
     {
         let (mut reader, sender) = connect(None).await.unwrap().0.split(usize::MAX);
         sender.send(&bytes::Bytes::from(frame)).unwrap();
-        let ResponseFrame { id: 0, result: Err(Rejection::Failed(error)) } =
+        let ResponseFrame { id: 0, result: Err(Rejection::Failed(error)), .. } =
             reader.receive().await.unwrap()
         else {
             panic!("expected an error with id 0");

@@ -82,8 +82,7 @@ async fn measure_offset(store: &Store) -> Result<(Clock, u32)> {
         let mut samples = Vec::new();
         for id in 1..=EXCHANGE_COUNT {
             let send_time = get_monotonic_micros();
-            sender
-                .send(&RequestFrame { id, request: Request::Admin(AdminRequest::GetNodeStatus) })?;
+            sender.send(&RequestFrame::new(id, Request::Admin(AdminRequest::GetNodeStatus)))?;
             let response = reader.receive::<ResponseFrame>().await?.result;
             let error_micros = (get_monotonic_micros() - send_time).div_ceil(2);
             let Ok(Response::Admin(AdminResponse::NodeStatus(status))) = response else {

@@ -643,7 +643,7 @@ impl Merger {
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
             }
-            let page = request_page(&client, call.with_max_wait(max_wait), request, None).await?;
+            let page = request_page(&client, call.with_max_wait(max_wait), request).await?;
             if page.is_none() {
                 pager.follow_moves(&client, &Backoff::default(), client.get_deadline()).await?;
             }

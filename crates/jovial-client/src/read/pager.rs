@@ -8,15 +8,13 @@ use jovial_proto::read::{
 };
 use jovial_proto::{Refusal, Request, Response};
 use jovial_types::{GroupId, Result, Timestamp};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::ReadTarget;
 use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
-use crate::throttle::{CallClass, FlowKey, OverloadPolicy, TimestampWait};
-use crate::transport::{AttemptEvents, Call, Failure, extract_response};
+use crate::transport::{Call, Failure, OverloadPolicy, extract_response};
 use crate::{Client, Collection};
 
 /// How long the leader waits for a timestamp to become readable before the client asks again.
@@ -103,7 +101,8 @@ impl Pager {
             cursor,
             options: self.options,
         };
-        let call = Call::new(self.partition, Effect::Query, deadline);
+        let call = Call::new(self.partition, Effect::Query, deadline)
+            .for_collection(&self.targets[0].1.collection);
         (call, DataRequest::Read(ReadRequest { partition: self.partition, time, query, max_wait }))
     }
 
@@ -122,16 +121,6 @@ impl Pager {
         chunks
     }
 
-    fn get_flow(&self) -> FlowKey {
-        let is_scan = self.targets.iter().any(|(_, target)| target.range.end.is_none());
-        let class = match (self.after, is_scan) {
-            (Some(_), _) => CallClass::UpdateRead,
-            (None, true) => CallClass::Scan,
-            (None, false) => CallClass::RangeRead,
-        };
-        FlowKey::new(self.partition, class, &self.targets[0].1.collection)
-    }
-
     /// Returns the timestamp and the chunks of the next page, or `None` if a target has moved.
     pub async fn fetch_page(
         &mut self,
@@ -139,20 +128,13 @@ impl Pager {
         time: ReadTime,
         deadline: Instant,
     ) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
-        let wait = TimestampWait { max_wait: MAX_UPPER_WAIT, not_ready: Notify::new() };
-        let send = || async {
-            let (call, request) = self.build_request(time, wait.max_wait, deadline);
-            let call = call.without_overload_retries();
-            Ok(request_page(client, call, request, Some(&wait.not_ready)).await?)
-        };
         // A read that has begun is not abandoned under load.
         let policy =
             if self.has_more_pages() { OverloadPolicy::Wait } else { OverloadPolicy::Fail };
-        let (throttle, flow) = (&client.shared.throttle, self.get_flow());
-        let page = throttle.run_call_with_wait(flow, policy, deadline, &wait, send).await;
-        let page = page.map_err(|failure| {
-            client.shared.names.interpret_error(failure.into(), self.collections())
-        })?;
+        let (call, request) = self.build_request(time, MAX_UPPER_WAIT, deadline);
+        let page = request_page(client, call.with_policy(policy), request).await;
+        let page =
+            page.map_err(|error| client.shared.names.interpret_error(error, self.collections()))?;
         Ok(page.map(|page| (page.timestamp, self.apply_page(page))))
     }
 
@@ -217,10 +199,8 @@ pub(super) async fn request_page(
     client: &Client,
     call: Call,
     request: DataRequest,
-    not_ready: Option<&Notify>,
 ) -> Result<Option<ReadPage>> {
     let request = &mut Request::Data(request);
-    let events = AttemptEvents { not_ready, ..AttemptEvents::default() };
     // Each send gets a new floor, so the wait must grow until it covers the lag of the upper.
     let mut is_resend = false;
     let extend_wait = |request: &mut Request| {
@@ -231,7 +211,7 @@ pub(super) async fn request_page(
             read.max_wait = read.max_wait.saturating_mul(2).min(MAX_FLOOR_WAIT).max(read.max_wait);
         }
     };
-    match client.router().call_and_notify(call, request, extend_wait, events).await {
+    match client.router().call(call, request, extend_wait).await {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
         result => {
             extract_response!(result?, Response::Data(DataResponse::Page(page)) => Some(page))

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use jovial_proto::data::{DataRequest, Mutation};
-use jovial_proto::{Rejection, Request, Response};
-use jovial_types::{ErrorKind, NodeId};
+use jovial_proto::{Rejection, Request, Response, WorkClass};
+use jovial_types::{Error, ErrorKind, NodeId};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -18,20 +18,20 @@ use super::monitor::Expectation;
 use super::outage::RetryPermit;
 use super::policy::{Affinity, Destination};
 use super::response_check::check_response;
-use super::router::Route;
-use super::{Call, Failure, Link, Reply, Router};
-use crate::backoff::{Backoff, get_backlog_delay};
+use super::{Call, Failure, Link, OverloadPolicy, Reply, Router};
+use crate::backoff::Backoff;
+use crate::credits::{Credit, Flow};
 use crate::operator::name_group;
-use crate::retry::{AttemptState, Step};
+use crate::retry::{AttemptState, Effect, Step};
 
 /// A gateway's service is checked each time that a reply is late by this much more.
 const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// A refusal with a longer retry-after is for a quota or a full disk.
+const MAX_BRIEF_RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a caller wants to be told while its attempt goes on.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AttemptEvents<'a> {
-    /// Notified of each `Rejection::NotReady`.
-    pub not_ready: Option<&'a Notify>,
     /// Notified when a send is refused for load while an earlier one may have taken effect.
     pub resend_overloaded: Option<&'a Notify>,
 }
@@ -51,6 +51,12 @@ struct Sends<'a> {
     awaited: Option<Arc<Link>>,
     is_redirected: bool,
     has_sent: bool,
+    /// Set if its sends take credits.
+    flow: Option<Flow>,
+    /// It has waited for a gateway or a leader.
+    follows_outage: bool,
+    /// It is a read that waits for updates or for its timestamp, and so returns each credit at once.
+    is_parked: bool,
     events: AttemptEvents<'a>,
 }
 
@@ -74,7 +80,12 @@ impl Router {
         update_request: impl FnMut(&mut Request),
         events: AttemptEvents<'_>,
     ) -> Result<Response, Failure> {
-        let destination = &Destination::new(call.group, request, check_request_size(request)?);
+        let request_bytes = check_request_size(request)?;
+        let destination = &Destination::new(call.group, request, request_bytes);
+        let class = match request {
+            Request::Data(request) => WorkClass::of_request(request, request_bytes),
+            _ => None,
+        };
         let mut sends = Sends {
             router: self,
             call,
@@ -87,6 +98,9 @@ impl Router {
             awaited: None,
             is_redirected: false,
             has_sent: false,
+            flow: class.map(|class| Flow::new(class, call.tenant_hash, &destination.groups)),
+            follows_outage: false,
+            is_parked: class == Some(WorkClass::Listen),
             events,
         };
         let result =
@@ -110,26 +124,44 @@ impl Sends<'_> {
         mut update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
         let expectation = self.get_expectation(request);
+        let mut awaited_credit = None;
         loop {
-            let (node, link) = match self.router.choose_gateway(self.destination, &self.rejecters) {
-                Some(route) => route,
-                None => Box::pin(self.wait_for_gateway()).await,
+            let credit = awaited_credit.take();
+            let Some((node, link)) = self.router.choose_gateway(self.destination, &self.rejecters)
+            else {
+                drop(credit);
+                self.follows_outage = true;
+                Box::pin(self.router.wait_for_any_gateway()).await;
+                continue;
             };
             let receiver = match self.abandoned.iter().position(|(other, _)| *other == node) {
-                Some(index) => self.abandoned.swap_remove(index).1,
+                Some(index) => {
+                    drop(credit);
+                    self.abandoned.swap_remove(index).1
+                }
                 None => {
                     // A timeout polls its future once more, and a send would leave the effect unknown.
                     if Instant::now() >= self.call.deadline {
                         std::future::pending::<()>().await;
                     }
+                    let credit = credit.or_else(|| self.router.credits().try_acquire(self.flow?));
+                    if let (None, Some(flow)) = (&credit, self.flow) {
+                        // The gateways may change meanwhile.
+                        awaited_credit = Some(Box::pin(self.wait_for_credit(flow)).await?);
+                        continue;
+                    }
                     update_request(request);
-                    let Some(receiver) = link.send_request(request, expectation).await else {
+                    let (deadline, credit) =
+                        (Some(self.call.deadline), credit.filter(|_| !self.is_parked));
+                    let send = link.send_request(request, expectation, deadline, credit);
+                    let Some(receiver) = send.await else {
                         self.backoff.wait().await;
                         continue;
                     };
                     tracing::trace!(%node, destination = ?self.destination, "sent a request");
                     self.state.record_send();
                     self.has_sent = true;
+                    self.flow = self.flow.map(Flow::for_resend);
                     receiver
                 }
             };
@@ -144,7 +176,10 @@ impl Sends<'_> {
                 Some(Err(rejection)) => {
                     Box::pin(self.handle_rejection(node, &link, rejection)).await?
                 }
-                None => self.state.record_lost_send(),
+                None => {
+                    self.follows_outage = true;
+                    self.state.record_lost_send()
+                }
             }
         }
     }
@@ -169,23 +204,28 @@ impl Sends<'_> {
         }
     }
 
-    async fn wait_for_gateway(&self) -> Route {
-        loop {
-            let started_at = Instant::now();
-            self.router.wait_for_any_gateway().await;
-            self.delay_backlog(started_at).await;
-            if let Some(route) = self.router.choose_gateway(self.destination, &self.rejecters) {
-                return route;
-            }
+    async fn wait_for_credit(&self, flow: Flow) -> Result<Credit, Failure> {
+        let (Call { deadline, effect, policy, .. }, credits) = (self.call, self.router.credits());
+        if policy == OverloadPolicy::Fail && !self.has_sent && !self.follows_outage {
+            credits.check_capacity(flow)?;
         }
+        // A send shortly before the deadline would turn a refusal into an unknown outcome.
+        let may_give_up = !self.state.is_indeterminate()
+            && (effect != Effect::Query || policy == OverloadPolicy::Fail);
+        let margin = if may_give_up { (deadline - Instant::now()) / 2 } else { Duration::ZERO };
+        let result = credits.acquire(flow, deadline - margin, self.follows_outage).await;
+        result.map_err(|error| match self.state.is_indeterminate() {
+            true => self.state.get_timeout_error(&error.message).into(),
+            false => error.into(),
+        })
     }
 
-    /// After a long outage, waits a little more, so that the backlog is not sent all at once.
-    async fn delay_backlog(&self, started_at: Instant) {
-        let now = Instant::now();
-        let delay = get_backlog_delay(now - started_at).min((self.call.deadline - now) / 2);
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
+    fn may_retry_refusal(&self, refusal: &Error) -> bool {
+        let is_brief = refusal.retry_after <= Some(MAX_BRIEF_RETRY_AFTER);
+        match self.call.policy {
+            OverloadPolicy::Fail => is_brief && self.router.credits().try_spend_retry(),
+            OverloadPolicy::Wait => is_brief,
+            OverloadPolicy::Persist => true,
         }
     }
 
@@ -229,9 +269,9 @@ impl Sends<'_> {
         rejection: Rejection,
     ) -> Result<(), Failure> {
         tracing::trace!(%node, ?rejection, "a send was rejected");
-        if let (Rejection::NotReady { .. }, Some(not_ready)) = (&rejection, self.events.not_ready) {
-            not_ready.notify_one();
-        }
+        let is_read =
+            self.flow.is_some_and(|it| matches!(it.class(), WorkClass::Read | WorkClass::Scan));
+        self.is_parked |= is_read && matches!(rejection, Rejection::NotReady { .. });
         // Several parts are `NotReady` while one has no leader. Otherwise that may concern one request.
         let is_outage = match rejection {
             Rejection::NotLeader { .. } | Rejection::Unknown => true,
@@ -239,8 +279,11 @@ impl Sends<'_> {
             _ => false,
         };
         let is_gateway_in_doubt = is_outage || matches!(rejection, Rejection::NotReady { .. });
-        let is_overloaded =
-            matches!(&rejection, Rejection::Failed(error) if error.kind == ErrorKind::Overloaded);
+        self.follows_outage |= is_outage;
+        let overload = match &rejection {
+            Rejection::Failed(error) if error.kind == ErrorKind::Overloaded => Some(error.clone()),
+            _ => None,
+        };
         let min_delay = match self.state.handle_rejection(rejection, self.backoff.elapsed()) {
             Step::Refused(refusal) => return Err(Failure::Refused(refusal)),
             Step::Fail(error) => return Err(Failure::Error(error)),
@@ -257,8 +300,12 @@ impl Sends<'_> {
                 Duration::ZERO
             }
         };
-        if is_overloaded && self.state.is_indeterminate() {
-            self.events.resend_overloaded.inspect(|event| event.notify_one());
+        match overload {
+            Some(_) if self.state.is_indeterminate() => {
+                self.events.resend_overloaded.inspect(|event| event.notify_one());
+            }
+            Some(error) if !self.may_retry_refusal(&error) => return Err(error.into()),
+            _ => {}
         }
         if is_gateway_in_doubt {
             if self.rejecters.contains(&node) {
@@ -269,10 +316,8 @@ impl Sends<'_> {
         }
         self.permit.take_if(|permit| !is_outage || permit.has_expired());
         if is_outage && self.permit.is_none() {
-            let started_at = Instant::now();
             self.permit = self.router.outages.acquire_or_wait(&self.destination.groups).await;
             if self.permit.is_none() {
-                self.delay_backlog(started_at).await;
                 return Ok(());
             }
         }

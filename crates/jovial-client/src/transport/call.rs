@@ -1,19 +1,33 @@
 //! The parameters and the failures of one attempt.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{ControlRequest, ControlResponse};
-use jovial_proto::{Refusal, Request, Response};
+use jovial_proto::{Refusal, Request, Response, WorkClass};
 use jovial_types::limits::MAX_FRAME_BYTES;
 use jovial_types::{Error, ErrorKind, GroupId, Result};
 use tokio::time::Instant;
 
 use super::Router;
+use crate::Collection;
+use crate::credits::Flow;
 use crate::retry::Effect;
 
 /// The encoded size of a request's id, at most.
 const MAX_ID_BYTES: usize = 10;
+
+/// What a call does when the store has no capacity for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OverloadPolicy {
+    /// Fail without a send if its queue is long. Retry brief refusals within the client's retry budget.
+    Fail,
+    /// Wait for credits and retry brief refusals, because earlier work would be lost.
+    Wait,
+    /// Also wait for a quota or for disk space.
+    Persist,
+}
 
 /// Where a request goes, and how it is retried.
 #[derive(Clone, Copy)]
@@ -23,18 +37,29 @@ pub(crate) struct Call {
     pub deadline: Instant,
     /// How long the leader may keep a long poll.
     pub max_wait: Duration,
+    /// How long refusals for load are retried.
     pub overload_budget: Duration,
+    pub policy: OverloadPolicy,
+    pub tenant_hash: u64,
 }
 
 impl Call {
     pub fn new(group: GroupId, effect: Effect, deadline: Instant) -> Self {
         let overload_budget = deadline.saturating_duration_since(Instant::now());
-        Self { group, effect, deadline, max_wait: Duration::ZERO, overload_budget }
+        let (max_wait, policy) = (Duration::ZERO, OverloadPolicy::Persist);
+        Self { group, effect, deadline, max_wait, overload_budget, policy, tenant_hash: 0 }
     }
 
-    /// Leaves the retries of `overloaded` to the caller's [`Throttle`](crate::throttle::Throttle).
-    pub fn without_overload_retries(self) -> Self {
-        Self { overload_budget: Duration::ZERO, ..self }
+    /// A write is not retried in the second half of its timeout, where a refusal could become an unknown outcome.
+    pub fn with_policy(self, policy: OverloadPolicy) -> Self {
+        let divisor = if self.effect == Effect::Query { 1 } else { 2 };
+        Self { policy, overload_budget: self.overload_budget / divisor, ..self }
+    }
+
+    /// Takes the credits of the tenant of `collection`, which is the first of the request.
+    pub fn for_collection(self, collection: &Collection) -> Self {
+        let tenant = collection.name().split('/').next();
+        Self { tenant_hash: rustc_hash::FxBuildHasher.hash_one(tenant), ..self }
     }
 
     pub fn with_max_wait(self, max_wait: Duration) -> Self {
@@ -82,6 +107,11 @@ macro_rules! extract_response {
 pub(crate) use extract_response;
 
 impl Router {
+    /// Fails if a small commit of `call` would fail without a send.
+    pub fn check_capacity(&self, call: Call) -> Result<()> {
+        self.credits().check_capacity(Flow::new(WorkClass::Write, call.tenant_hash, &[call.group]))
+    }
+
     /// Runs one attempt of a request to the authority or the catalog.
     pub async fn call_control(
         self: &Arc<Self>,
@@ -98,8 +128,8 @@ pub(super) fn check_request_size(request: &Request) -> Result<usize> {
     let request_bytes =
         postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default())
             .expect("requests are serializable");
-    // The sequence number, the watermark and the expiry can also grow between sends.
-    let limit = MAX_FRAME_BYTES - 4 * MAX_ID_BYTES;
+    // The frame has an id and a timeout. The sequence number, the watermark and the expiry can grow between sends.
+    let limit = MAX_FRAME_BYTES - 5 * MAX_ID_BYTES;
     if request_bytes > limit {
         return Err(Error::invalid(format!(
             "request is too large: request_bytes={request_bytes}, limit={limit}"

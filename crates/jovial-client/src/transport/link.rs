@@ -8,7 +8,7 @@ use jovial_proto::admin::AdminRequest;
 use jovial_proto::control::{AuthorityRequest, ControlRequest, MembershipFilter};
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::FrontierRequest;
-use jovial_proto::{Rejection, Request, Response, ResponseFrame};
+use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::{Error, ErrorKind, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -22,6 +22,7 @@ use super::relay::RelaySelector;
 use super::selection::Phase;
 use crate::ClientConfig;
 use crate::backoff::Backoff;
+use crate::credits::{Credit, Credits};
 
 /// A node is suspect once a connection has taken this long.
 const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
@@ -57,6 +58,7 @@ pub(crate) struct Dialer {
     pub purpose: Purpose,
     pub runtime: Handle,
     pub relays: RelaySelector,
+    pub credits: Credits,
     /// Set by `config` or by the first topology. Nodes of any other cluster are refused from then on.
     pub cluster_id: OnceLock<u64>,
     /// Signals a change in the health of a link or in the gateways.
@@ -160,12 +162,20 @@ struct State {
     last_id: u64,
 }
 
+/// A request that awaits its response.
+struct Pending {
+    responder: oneshot::Sender<Reply>,
+    expectation: Expectation,
+    /// It is returned by the response, whether or not the caller still waits or is polled.
+    credit: Option<Credit>,
+}
+
 /// An open connection.
 struct Session {
     sender: FrameSender,
     welcome: Welcome,
     /// An entry stays until its response arrives or the connection closes, even if cancelled.
-    requests: FxHashMap<u64, (oneshot::Sender<Reply>, Expectation)>,
+    requests: FxHashMap<u64, Pending>,
     /// How many of `requests` expect a prompt answer.
     prompt_count: usize,
     deferrable_count: usize,
@@ -253,7 +263,7 @@ impl Link {
         let Some(session) = &state.session else { return state.connecting_since.is_none() };
         let is_idle = session.monitor.is_measured()
             && session.subscriptions.is_empty()
-            && session.requests.values().all(|(responder, _)| responder.is_closed())
+            && session.requests.values().all(|request| request.responder.is_closed())
             && state.used_at.is_none_or(|used_at| used_at.elapsed() >= IDLE_TIMEOUT);
         if is_idle {
             self.shared.close_connection(&mut state);
@@ -313,7 +323,11 @@ impl Link {
         self.shared.service_check_demand.notify_one();
     }
 
+    /// The requests to an abandoned node return their credits, which their copies need.
     pub fn set_abandoned(&self, is_abandoned: bool) {
+        if is_abandoned && let Some(session) = &mut self.shared.state.lock().session {
+            session.requests.values_mut().for_each(|request| request.credit = None);
+        }
         self.shared
             .is_abandoned
             .send_if_modified(|it| std::mem::replace(it, is_abandoned) != is_abandoned);
@@ -343,8 +357,10 @@ impl Link {
         &self,
         request: &Request,
         expectation: Expectation,
+        deadline: Option<Instant>,
+        credit: Option<Credit>,
     ) -> Option<oneshot::Receiver<Reply>> {
-        self.shared.send_request(request, expectation).await
+        self.shared.send_request(request, expectation, deadline, credit).await
     }
 
     /// Sends `request` once, connecting first if necessary.
@@ -353,7 +369,9 @@ impl Link {
             self.connect();
             loop {
                 let changed = self.shared.dialer.changed.notified();
-                if let Some(receiver) = self.send_request(request, Expectation::Prompt).await {
+                if let Some(receiver) =
+                    self.send_request(request, Expectation::Prompt, None, None).await
+                {
                     return receiver.await.ok();
                 }
                 if self.get_status().phase == Phase::Closed && self.has_failed() {
@@ -378,6 +396,7 @@ impl Link {
             &mut state,
             &Request::Frontier(request),
             Expectation::Prompt,
+            None,
         )?;
         state.session.as_mut()?.subscriptions.insert(id, Arc::new(handle_frame));
         Some(Subscription { shared: self.shared.clone(), id })
@@ -412,6 +431,7 @@ impl Drop for Subscription {
                 &mut state,
                 &Request::Frontier(request),
                 Expectation::Nothing,
+                None,
             );
         }
     }
@@ -429,13 +449,15 @@ impl Shared {
         &self,
         request: &Request,
         expectation: Expectation,
+        deadline: Option<Instant>,
+        credit: Option<Credit>,
     ) -> Option<oneshot::Receiver<Reply>> {
         let sender = self.state.lock().session.as_ref()?.sender.clone();
         sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
         let mut state = self.state.lock();
-        let id = self.enqueue_request(&mut state, request, expectation)?;
+        let id = self.enqueue_request(&mut state, request, expectation, deadline)?;
         let (session, (responder, receiver)) = (state.session.as_mut()?, oneshot::channel());
-        session.requests.insert(id, (responder, expectation));
+        session.requests.insert(id, Pending { responder, expectation, credit });
         session.prompt_count += usize::from(expectation == Expectation::Prompt);
         session.deferrable_count += usize::from(expectation == Expectation::Deferrable);
         Some(receiver)
@@ -450,11 +472,14 @@ impl Shared {
         state: &mut State,
         request: &Request,
         expectation: Expectation,
+        deadline: Option<Instant>,
     ) -> Option<u64> {
         let (session, now) = (state.session.as_mut()?, Instant::now());
         state.last_id += 1;
+        let timeout_ms =
+            deadline.and_then(|deadline| u32::try_from((deadline - now).as_millis()).ok());
         // A tuple has the encoding of `RequestFrame`, and borrows the request.
-        let frame = (state.last_id, request);
+        let frame = (state.last_id, timeout_ms.unwrap_or(RequestFrame::NO_TIMEOUT), request);
         let byte_count = if expectation == Expectation::Deferrable && session.deferrable_count > 0 {
             session.flush_at.get_or_insert(now + MAX_DEFERRAL);
             session.sender.enqueue(&frame).ok()?
@@ -659,9 +684,10 @@ impl Shared {
         };
         loop {
             let started_at = Instant::now();
-            let reply =
-                async { self.send_request(&request, Expectation::LongPoll).await?.await.ok() }
-                    .await;
+            let reply = async {
+                self.send_request(&request, Expectation::LongPoll, None, None).await?.await.ok()
+            }
+            .await;
             let latency = started_at.elapsed();
             match reply {
                 Some(Ok(_)) => return latency,
@@ -709,15 +735,23 @@ impl Shared {
     }
 
     fn dispatch_frame(&self, frame: ResponseFrame, frame_bytes: usize) -> std::io::Result<()> {
-        let (ResponseFrame { id, result }, mut state) = (frame, self.state.lock());
+        let (ResponseFrame { id, service_micros, result }, mut state) = (frame, self.state.lock());
         let State { session: Some(session), round_trips, .. } = &mut *state else { return Ok(()) };
-        if let Some((responder, expectation)) = session.requests.remove(&id) {
+        if let Some(Pending { responder, expectation, credit }) = session.requests.remove(&id) {
             session.prompt_count -= usize::from(expectation == Expectation::Prompt);
             if expectation == Expectation::Deferrable {
                 session.deferrable_count -= 1;
                 session.flush_deferred();
             }
+            let round_trip = round_trips.get_minimum().unwrap_or_default();
             drop(state);
+            if let Some(credit) = credit {
+                let mut service_time = round_trip + Duration::from_micros(service_micros.into());
+                if expectation == Expectation::Deferrable {
+                    service_time += MAX_DEFERRAL;
+                }
+                credit.record_answer(service_time);
+            }
             let _ = responder.send(result);
         } else if let Some(handle_frame) = session.subscriptions.get(&id).cloned() {
             if result.is_err() {
@@ -757,7 +791,10 @@ impl Shared {
                 Action::Ping => {
                     *last_id += 1;
                     session.ping_id = Some(*last_id);
-                    session.sender.enqueue(&(*last_id, Request::Admin(AdminRequest::Ping)))?;
+                    session.sender.enqueue(&RequestFrame::new(
+                        *last_id,
+                        Request::Admin(AdminRequest::Ping),
+                    ))?;
                     session.sender.flush();
                 }
                 Action::Suspect => {
@@ -778,8 +815,8 @@ mod tests {
     #[test]
     fn borrow_request_with_encoding_of_frame() {
         let request = Request::Admin(AdminRequest::Ping);
-        let borrowed = postcard::to_stdvec(&(7u64, &request)).unwrap();
-        let frame = jovial_proto::RequestFrame { id: 7, request };
+        let borrowed = postcard::to_stdvec(&(7u64, 500u32, &request)).unwrap();
+        let frame = RequestFrame { id: 7, timeout_ms: 500, request };
         assert_eq!(borrowed, postcard::to_stdvec(&frame).unwrap());
     }
 }

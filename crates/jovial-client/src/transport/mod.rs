@@ -21,7 +21,7 @@ mod selection;
 mod tests;
 
 pub(crate) use attempt::AttemptEvents;
-pub(crate) use call::{Call, Failure, extract_response};
+pub(crate) use call::{Call, Failure, OverloadPolicy, extract_response};
 pub use connector::Connector;
 pub(crate) use connector::TcpConnector;
 pub(crate) use gateways::Gateway;

@@ -1,13 +1,10 @@
 //! Chooses the gateway of one send. It has no I/O, and a wrong choice only costs time.
 
-use jovial_proto::Request;
 use jovial_proto::control::{GroupPlacement, Topology};
 use jovial_proto::data::DataRequest;
 use jovial_proto::read::ReadTime;
+use jovial_proto::{MIN_BULK_BYTES, Request};
 use jovial_types::{GroupId, NodeId};
-
-/// A request of this size would delay the other messages on a link between nodes.
-const MIN_BULK_BYTES: usize = 64 << 10;
 
 /// Where a request is served soonest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

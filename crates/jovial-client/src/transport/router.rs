@@ -28,6 +28,7 @@ use super::selection::Phase;
 use super::{Dialer, Link};
 use crate::ClientConfig;
 use crate::backoff::add_jitter;
+use crate::credits::Credits;
 
 /// With the direct link, a client has six connections.
 const GATEWAY_COUNT: usize = 3;
@@ -108,6 +109,7 @@ impl Router {
         let relays = RelaySelector::start(&config, purpose, &runtime);
         let (changed, link_changed) = (Notify::new(), Notify::new());
         let dialer = Arc::new(Dialer {
+            credits: Credits::new(runtime.clone()),
             config,
             purpose,
             runtime,
@@ -159,6 +161,10 @@ impl Router {
 
     pub fn config(&self) -> &ClientConfig {
         &self.dialer.config
+    }
+
+    pub fn credits(&self) -> &Credits {
+        &self.dialer.credits
     }
 
     pub fn runtime(&self) -> &Handle {

@@ -34,7 +34,7 @@ impl MockGateways {
         let connection = incoming.welcome(Welcome { cluster_id: Some(0), node: Some(node) }).await;
         let (mut reader, sender) = connection.ok()?.split(MAX_FRAME_BYTES);
         loop {
-            let RequestFrame { id, request } = reader.receive().await.ok()?;
+            let RequestFrame { id, request, .. } = reader.receive().await.ok()?;
             let delay_millis = match request {
                 Request::Data(DataRequest::Commit { .. }) => {
                     STALL_MILLIS * u64::from(*self.stalled_node.get_or_init(|| node) == node)
@@ -52,7 +52,7 @@ impl MockGateways {
             let sender = sender.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(delay_millis)).await;
-                sender.send(&ResponseFrame { id, result: Ok(response) }).ok()
+                sender.send(&ResponseFrame::new(id, Ok(response))).ok()
             });
         }
     }

@@ -201,7 +201,7 @@ impl ControlPlane {
             None => {}
         }
         let context = &mut self.shared.create_context(now, outputs);
-        match self.requests.admit_request(now.monotonic, caller, &request) {
+        match self.requests.admit_request(caller, &request) {
             Ok(()) => self.groups.handle_request(context, caller, principal, request),
             Err(error) => context.reply(caller, Err(error)),
         }
@@ -282,7 +282,7 @@ impl Plane for ControlPlane {
                 unreachable!("the control plane got a data plane's input")
             }
         }
-        self.requests.route_replies(now.monotonic, &mut outputs[start..]);
+        self.requests.route_replies(&mut outputs[start..]);
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
@@ -308,7 +308,7 @@ impl Plane for ControlPlane {
                 let Shared { host, topology, .. } = &self.shared;
                 let request_deadline =
                     self.requests.check_timeouts(now.monotonic, host, topology, outputs);
-                self.requests.route_replies(now.monotonic, &mut outputs[start..]);
+                self.requests.route_replies(&mut outputs[start..]);
                 self.routes.route_outputs(outputs);
                 return host_deadline.min(leader_deadline).min(request_deadline);
             }

@@ -116,8 +116,10 @@ impl DataPlane {
         }
         let batch = needs_floor(&request).then(|| self.link.timeline_mut().witness_request(leader));
         let is_deferred = self.deferral.deferred_callers.remove(&caller);
-        let forward =
-            Forward { connection: caller.connection, request_id, batch, is_deferred, request };
+        let timeout = self.queue.get_request_deadline(caller).saturating_sub(now);
+        let (connection, timeout_ms) =
+            (caller.connection, timeout.as_millis().try_into().unwrap_or(u32::MAX));
+        let forward = Forward { connection, request_id, batch, is_deferred, timeout_ms, request };
         self.outbox.send(Outgoing::Message(leader, DataMessage::Forward(Box::new(forward))));
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ConnectionId;
 use crate::frontier::MirrorMessage;
-use crate::gateway::WriteCharge;
+use crate::gateway::{Grant, WriteCharge};
 use crate::partition::{Decision, ImportPage, ImportProgress, Transaction, TransactionId, Vote};
 use crate::timeline::Batch;
 
@@ -46,6 +46,8 @@ pub enum DataMessage {
     /// A connection whose reservations the sender has forwarded was closed.
     ClientDisconnected(ConnectionId),
     Mirror(MirrorMessage),
+    /// From a leader to one of its gateways.
+    Grant(Grant),
     /// For every node. `sent_at` is the sender's estimate of the timeline.
     WriteCharges {
         sent_at: Timestamp,
@@ -57,7 +59,8 @@ impl DataMessage {
     pub fn is_deferrable(&self) -> bool {
         match self {
             Self::Request { request: PartitionRequest::Settle(_), .. }
-            | Self::Response { response: PartitionResponse::DecisionLogged(_), .. } => true,
+            | Self::Response { response: PartitionResponse::DecisionLogged(_), .. }
+            | Self::Grant(_) => true,
             Self::Mirror(message) => message.is_deferrable(),
             _ => false,
         }
@@ -73,6 +76,8 @@ pub struct Forward {
     pub batch: Option<Batch>,
     /// It may wait for the partition's next entry.
     pub is_deferred: bool,
+    /// How much longer the client waits, as in `RequestFrame`.
+    pub timeout_ms: u32,
     pub request: DataRequest,
 }
 

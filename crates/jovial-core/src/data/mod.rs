@@ -11,6 +11,7 @@
 //! All requests that arrive together share the reports, the entry and the log's sync.
 
 mod applying;
+mod credits;
 mod floor_queue;
 mod forwarding;
 mod leader;
@@ -29,7 +30,7 @@ use std::time::Duration;
 use jovial_proto::Rejection;
 use jovial_proto::admin::{LostInterval, PartitionLosses};
 use jovial_proto::control::Topology;
-use jovial_proto::data::DataResponse;
+use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
 
 use self::applying::PartitionReplica;
@@ -45,7 +46,7 @@ use crate::control::{
     ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
 };
 use crate::frontier::Mirror;
-use crate::gateway::{AdmissionLimits, Deferral, LeaderAdmission};
+use crate::gateway::{AdmissionLimits, Deferral, GatewayQueue, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState, Trust};
 use crate::routing::Routes;
@@ -91,6 +92,7 @@ pub struct DataPlane {
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
     exports: Exports,
+    queue: GatewayQueue<DataRequest>,
     admission: LeaderAdmission,
     deferral: Deferral,
     is_stopping: bool,
@@ -140,7 +142,8 @@ impl DataPlane {
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
             exports: Exports::default(),
-            admission: LeaderAdmission::new(AdmissionLimits::default()),
+            queue: GatewayQueue::default(),
+            admission: LeaderAdmission::new(config.node, AdmissionLimits::default()),
             deferral: Deferral::default(),
             is_stopping: false,
             next_follow_at: now.monotonic,
@@ -224,7 +227,7 @@ impl DataPlane {
 
     /// Call it before the first input.
     pub fn set_admission_limits(&mut self, limits: AdmissionLimits) {
-        self.admission = LeaderAdmission::new(limits);
+        self.admission = LeaderAdmission::new(self.node, limits);
     }
 
     /// Sets the error that new rows get, while the node's storage cannot take them.
@@ -352,8 +355,8 @@ impl DataPlane {
             }
         }
         self.check_forwarded_requests(now.monotonic);
-        let round_trip = self.link.timeline().get_min_round_trip();
-        self.admission.check_timeouts(now.monotonic, self.link.catalog(), round_trip);
+        self.refuse_expired_requests(now.monotonic);
+        self.admission.check_timeouts(now.monotonic, self.link.catalog());
         self.admission.disk_reserve.reset_counts(|id| {
             // `lacks_disk_space` is false on a follower. A removed replica uses none of the reserve.
             !self.partitions.contains_key(&id)
@@ -435,8 +438,9 @@ impl Plane for DataPlane {
                 self.cancel_reservations((None, connection));
                 self.forward_disconnection(connection);
             }
-            Input::DataRequest { caller, request } => {
-                if let Err(rejection) = self.route_request(now, caller, request) {
+            Input::DataRequest { caller, request, timeout } => {
+                let deadline = now.monotonic.saturating_add(timeout);
+                if let Err(rejection) = self.submit_request(now, (caller, deadline), request) {
                     self.outbox.reject(caller, rejection);
                 }
             }
@@ -465,8 +469,8 @@ impl Plane for DataPlane {
             self.abandon_forwarded_requests(node);
         }
         self.routes.report_stalled_links(&mut self.replicas);
-        self.admission.set_time(now.monotonic);
-        let deferral_deadline = self.send_overdue_requests(now);
+        self.send_grants(now.monotonic);
+        self.send_overdue_requests(now);
         let mut replica_deadline = self.poll_replicas(now, outputs);
         if now.monotonic >= self.next_check_at {
             self.check_timeouts(now);
@@ -477,8 +481,10 @@ impl Plane for DataPlane {
         }
         // Counts the local replica for the requests that have arrived.
         self.link.timeline_mut().poll(now);
+        let mut checked_count = 0;
         // Each pass may produce work for an earlier step, such as a message to a local partition.
         loop {
+            self.start_queued_requests(now, outputs);
             while let Some((waiter, floor)) = self.floor_queue.pop_ready(self.link.timeline()) {
                 self.dispatch_waiter(now, waiter, floor);
             }
@@ -497,15 +503,17 @@ impl Plane for DataPlane {
                 replica_deadline = self.poll_replicas(now, outputs);
                 has_work = true;
             }
-            if has_work {
+            self.release_reads(now.monotonic, &mut outputs[checked_count..]);
+            checked_count = outputs.len();
+            if has_work || self.queue.get_deadline() <= now.monotonic {
                 continue;
             }
             if !self.coordinator.is_idle() || !self.forwarded.is_idle() {
                 self.next_check_at = self.next_check_at.min(now.monotonic + BUSY_CHECK_INTERVAL);
             }
-            self.admission.process_outputs(self.link.catalog(), outputs);
             let deadlines = [
-                deferral_deadline,
+                self.deferral.get_deadline().map_or(Monotonic::MAX, |(deadline, _)| deadline),
+                self.queue.get_deadline(),
                 replica_deadline,
                 leader_deadline,
                 announcer_deadline,

@@ -7,6 +7,7 @@ use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation};
 use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, ErrorKind, GroupId, NodeId, Timestamp};
 
+use super::credits::build_deadline_rejection;
 use super::floor_queue::Waiter;
 use super::leader::{DescriptionQuery, Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
@@ -30,7 +31,7 @@ fn trace_commit(hop: &str, request: &DataRequest) {
 }
 
 /// Returns the partition whose leader must receive `request`.
-fn get_partition(request: &DataRequest) -> Option<GroupId> {
+pub(super) fn get_partition(request: &DataRequest) -> Option<GroupId> {
     match request {
         DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => None,
         DataRequest::Commit { parts, .. } => Some(parts[0].partition),
@@ -55,15 +56,10 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
     }
 }
 
-fn adds_rows(mutation: &Mutation) -> bool {
-    matches!(mutation, Mutation::Stage { .. } | Mutation::StageUpdates { .. } | Mutation::Append(_))
-        && !mutation.is_deferrable()
-}
-
 /// Returns `false` for holds and for cleanups, which reads and backups need.
 fn changes_collections(mutation: &Mutation) -> bool {
     use Mutation::{Append, OpenWriters, RestoreMetadata, SetMetadata};
-    adds_rows(mutation)
+    mutation.adds_rows()
         || matches!(
             mutation,
             OpenWriters(_) | Append(_) | SetMetadata { .. } | RestoreMetadata { .. }
@@ -91,7 +87,7 @@ impl DataPlane {
                 format!("partition {id} was recovered from one disk, and has no second copy yet");
             return Err(Error::new(ErrorKind::Unavailable, message));
         }
-        if mutation.is_none_or(adds_rows) && self.replicas.is_backlogged(id) {
+        if mutation.is_none_or(Mutation::adds_rows) && self.replicas.is_backlogged(id) {
             let message = format!("the log of partition {id} is growing faster than it is stored");
             return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER));
         }
@@ -141,7 +137,7 @@ impl DataPlane {
         self.is_stopping || entry.is_some_and(|entry| entry.state == NodeState::Removing)
     }
 
-    /// Handles a request of one of this node's clients.
+    /// Handles a request of one of this node's clients, once it has credits.
     pub(super) fn route_request(
         &mut self,
         now: Now,
@@ -161,7 +157,7 @@ impl DataPlane {
             return self.start_coordinator(now, caller, request);
         }
         let Some(partition) = get_partition(&request) else {
-            return self.admit_request(now, caller, None, request);
+            return self.admit_request(now, (caller, Monotonic::MAX), None, request);
         };
         let Some(leader) = self.find_leader_node(partition) else {
             self.probe_partition(now.monotonic, partition);
@@ -188,7 +184,10 @@ impl DataPlane {
             Some(partition) => {
                 self.forward_request(now.monotonic, caller, (partition, leader), request)
             }
-            None => self.admit_request(now, caller, None, request)?,
+            None => {
+                let deadline = self.queue.get_request_deadline(caller);
+                self.admit_request(now, (caller, deadline), None, request)?
+            }
         }
         Ok(())
     }
@@ -201,15 +200,12 @@ impl DataPlane {
         }
     }
 
-    /// Sends the held requests that are due. Returns the latest time for the next call.
-    pub(super) fn send_overdue_requests(&mut self, now: Now) -> Monotonic {
-        loop {
-            match self.deferral.get_deadline() {
-                Some((deadline, leader)) if now.monotonic >= deadline => {
-                    self.send_held_requests(now, leader)
-                }
-                next => return next.map_or(Monotonic::MAX, |(deadline, _)| deadline),
-            }
+    /// Sends the held requests that are due.
+    pub(super) fn send_overdue_requests(&mut self, now: Now) {
+        while let Some((_, leader)) =
+            self.deferral.get_deadline().filter(|it| now.monotonic >= it.0)
+        {
+            self.send_held_requests(now, leader);
         }
     }
 
@@ -219,20 +215,21 @@ impl DataPlane {
             Outgoing::Reply(caller, result) => {
                 let may_have_effect = matches!(result, Ok(_) | Err(Rejection::Unknown));
                 self.admission.quotas.settle_charges(now, *caller, may_have_effect);
-                self.admission.release_request(*caller);
+                self.release_credits(now, *caller, result);
                 self.deferral.record_reply(now, *caller);
             }
             Outgoing::Message(
                 _,
                 DataMessage::Response { partition, response: PartitionResponse::Vote { id, .. } },
-            ) => self.admission.release_part(*partition, *id),
+            ) => self.admission.release_part(now, *partition, *id),
             _ => {}
         }
     }
 
     /// Handles a request that `gateway` has authorized. It is never forwarded again.
     pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
-        let Forward { connection, request_id, batch, is_deferred, request } = forward;
+        let Forward { connection, request_id, batch, is_deferred, timeout_ms, request } = forward;
+        let deadline = now.monotonic + Duration::from_millis(timeout_ms.into());
         trace_commit("forwarded", &request);
         let caller = Caller { gateway: Some(gateway), connection, request_id };
         if is_deferred {
@@ -246,7 +243,7 @@ impl DataPlane {
         };
         let result = result.map_err(Rejection::Failed);
         if let Err(rejection) =
-            result.and_then(|()| self.admit_request(now, caller, batch, request))
+            result.and_then(|()| self.admit_request(now, (caller, deadline), batch, request))
         {
             self.outbox.reject(caller, rejection);
         }
@@ -255,7 +252,7 @@ impl DataPlane {
     fn admit_request(
         &mut self,
         now: Now,
-        caller: Caller,
+        (caller, deadline): (Caller, Monotonic),
         batch: Option<Batch>,
         request: DataRequest,
     ) -> Result<(), Rejection> {
@@ -270,14 +267,18 @@ impl DataPlane {
                     .check_disk_space(partition, !parts[0].writes.is_empty(), &request)
                     .and_then(|()| self.check_capacity(partition, attempt, None)),
                 DataRequest::Mutate { attempt, mutation, .. } => self
-                    .check_disk_space(partition, adds_rows(mutation), &request)
+                    .check_disk_space(partition, mutation.adds_rows(), &request)
                     .and_then(|()| self.check_capacity(partition, attempt, Some(mutation))),
                 _ => Ok(()),
             };
             capacity.map_err(Rejection::Failed)?;
         }
-        let admission =
-            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
+        let admission = self.admission.admit_request(
+            now.monotonic,
+            self.link.catalog(),
+            (caller, deadline),
+            &request,
+        );
         admission.map_err(Rejection::Failed)?;
         if !needs_floor(&request) {
             return self.dispatch_request(now, caller, request, Timestamp::MIN);
@@ -302,7 +303,7 @@ impl DataPlane {
             .and_then(|()| self.check_replicas(partition, !transaction.part.writes.is_empty()))
             .and_then(|()| self.check_capacity(partition, &transaction.attempt, None))
             .and_then(|()| {
-                self.admission.admit_part(now.monotonic, self.link.catalog(), &transaction)
+                self.admission.admit_part(now.monotonic, self.link.catalog(), from, &transaction)
             });
         if let Err(error) = capacity {
             // The others may have voted yes, and only a logged no lets them abort.
@@ -334,6 +335,9 @@ impl DataPlane {
     /// Starts a request that is witnessed.
     pub(super) fn dispatch_waiter(&mut self, now: Now, waiter: Waiter, floor: Timestamp) {
         match waiter {
+            Waiter::Request(caller, _) if self.admission.is_overdue(now.monotonic, caller) => {
+                self.outbox.reject(caller, build_deadline_rejection())
+            }
             Waiter::Request(caller, request) => {
                 trace_commit("witnessed", &request);
                 if let Err(rejection) = self.dispatch_request(now, caller, request, floor) {
@@ -412,12 +416,9 @@ impl DataPlane {
                 }
             }
             DataRequest::Read(read) => {
-                let start_at =
-                    self.admission.schedule_read(now.monotonic, self.link.catalog(), &read.query);
                 let leader = self.get_leader(read.partition)?;
                 leader.count_operation(read.query.targets[0].collection);
-                let start_at = start_at.map_err(Rejection::Failed)?;
-                leader.reads.add_read(now.monotonic, start_at, caller, read, floor);
+                leader.reads.add_read(now.monotonic, caller, read, floor);
             }
             DataRequest::AwaitReader { partition, source, above, max_wait } => {
                 let reads = &mut self.get_leader(partition)?.reads;
@@ -480,8 +481,12 @@ impl DataPlane {
             }
         }
         // It charges the write rate, so it follows the checks after which the client sends again.
-        let admission =
-            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
+        let admission = self.admission.admit_request(
+            now.monotonic,
+            self.link.catalog(),
+            (caller, Monotonic::MAX),
+            &request,
+        );
         admission.map_err(Rejection::Failed)?;
         let DataRequest::Commit { attempt, parts } = request else { unreachable!() };
         let digest = TransactionId::from_commit(&attempt, &parts).digest;

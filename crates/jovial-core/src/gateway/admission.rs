@@ -1,35 +1,32 @@
-//! Admission control: the limits on the memory and the work of requests in flight.
-//!
-//! Writes, reads, scans, hold changes and catalog requests each have their own [`FairLimiter`], so
-//! an excess of one kind refuses only that kind. Lease requests are never refused for load.
+//! The limit on the memory of requests in flight.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_types::{Error, Result, TenantId};
+use jovial_types::{Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::charge::{Charge, Class, Flow};
-use super::limiter::{FairLimiter, Ticket};
-use crate::{Caller, Monotonic};
+use super::charge::Flow;
+use super::grants::Grant;
+use crate::Caller;
 
 const LARGE_REQUEST_BYTES: usize = 128 << 10;
-const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
+pub(super) const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// The limits of one plane.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionLimits {
-    /// The cost that each class may always have in flight.
-    pub min_cost: u64,
+    /// The most that a leader grants as `Grant::total`. The simulator lowers it to exercise the queues.
+    pub max_cost: u64,
     /// The memory of all requests in flight.
     pub max_bytes: usize,
 }
 
 impl Default for AdmissionLimits {
     fn default() -> Self {
-        Self { min_cost: 4096, max_bytes: 64 << 20 }
+        Self { max_cost: Grant::default().total, max_bytes: 64 << 20 }
     }
 }
 
@@ -37,38 +34,24 @@ impl Default for AdmissionLimits {
 pub struct Admission(Arc<Mutex<State>>);
 
 struct State {
-    /// The latest time that the owner has passed, since a permit's `Drop` has no such parameter.
-    now: Monotonic,
     max_bytes: usize,
     bytes_in_flight: usize,
     /// The part of `bytes_in_flight` that each connection's large requests have.
     large_bytes: FxHashMap<u64, usize>,
-    /// Indexed by `Class`.
-    limiters: [FairLimiter; Class::COUNT],
 }
 
-/// The share of the limits that a request has until it is dropped.
+/// The share of the limit that a request has until it is dropped.
 pub struct Permit {
     state: Arc<Mutex<State>>,
     connection_key: u64,
     byte_count: usize,
-    ticket: Option<(Class, Ticket)>,
-}
-
-impl Permit {
-    pub fn get_flow(&self) -> Option<Flow> {
-        self.ticket.map(|(class, ticket)| Flow(class, ticket.key))
-    }
-
-    /// Leaves the request out of the measured latency, because it waits for another reason than load.
-    pub(super) fn exclude_from_latency(&mut self) {
-        self.ticket.iter_mut().for_each(|(_, ticket)| ticket.sampled_from = None);
-    }
+    /// Set by the request's leader, so that its page is read in the turn of this flow.
+    pub flow: Option<Flow>,
 }
 
 impl std::fmt::Debug for Permit {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("Permit").field(&self.get_flow()).finish()
+        formatter.debug_tuple("Permit").field(&self.flow).finish()
     }
 }
 
@@ -84,9 +67,6 @@ impl Drop for Permit {
                 own_bytes.remove();
             }
         }
-        if let Some((class, ticket)) = self.ticket {
-            state.limiters[class as usize].release(state.now, ticket);
-        }
     }
 }
 
@@ -96,45 +76,19 @@ pub(super) fn get_connection_key(caller: Caller) -> u64 {
 }
 
 impl Admission {
-    pub fn new(limits: AdmissionLimits) -> Self {
-        Self(Arc::new(Mutex::new(State {
-            now: Monotonic::ZERO,
-            max_bytes: limits.max_bytes,
-            bytes_in_flight: 0,
-            large_bytes: FxHashMap::default(),
-            limiters: std::array::from_fn(|_| FairLimiter::new(limits.min_cost, Monotonic::ZERO)),
-        })))
+    pub fn new(max_bytes: usize) -> Self {
+        let state = State { max_bytes, bytes_in_flight: 0, large_bytes: FxHashMap::default() };
+        Self(Arc::new(Mutex::new(state)))
     }
 
-    pub fn set_time(&self, now: Monotonic) {
-        self.0.lock().now = now;
-    }
-
-    /// Sets the network's share of a request's latency, which the limits make room for.
-    pub fn set_round_trip(&self, round_trip: Duration) {
-        self.0.lock().limiters.iter_mut().for_each(|limiter| limiter.set_round_trip(round_trip));
-    }
-
-    pub fn record_applied_writes(&self, tenant: TenantId, write_count: u64) {
-        let state = &mut *self.0.lock();
-        let limiter = &mut state.limiters[Class::Writes as usize];
-        limiter.record_applied_work(state.now, tenant.0.into(), write_count);
-    }
-
-    pub fn admit(
-        &self,
-        connection_key: u64,
-        charge: Option<Charge>,
-        byte_count: usize,
-    ) -> Result<Permit> {
-        self.admit_excluding(connection_key, charge, byte_count, &[])
+    pub fn admit(&self, connection_key: u64, byte_count: usize) -> Result<Permit> {
+        self.admit_excluding(connection_key, byte_count, &[])
     }
 
     /// Like `admit`, as if the distinct permits in `excluded` were not in flight.
     pub fn admit_excluding(
         &self,
         connection_key: u64,
-        charge: Option<Charge>,
         byte_count: usize,
         excluded: &[&Permit],
     ) -> Result<Permit> {
@@ -155,20 +109,11 @@ impl Admission {
             let message = format!("too many request bytes in flight: limit={max_bytes}");
             return Err(Error::overloaded(message, BUSY_RETRY_AFTER));
         }
-        let acquire = |Charge { flow: Flow(class, key), cost }| {
-            let tickets = excluded.iter().filter_map(|permit| permit.ticket);
-            let tickets = tickets.filter_map(|(other, ticket)| (other == class).then_some(ticket));
-            let ticket = state.limiters[class as usize].try_acquire(state.now, key, cost, tickets);
-            ticket
-                .map(|ticket| (class, ticket))
-                .ok_or_else(|| Error::overloaded(class.describe_excess(), BUSY_RETRY_AFTER))
-        };
-        let ticket = charge.map(acquire).transpose()?;
         state.bytes_in_flight += byte_count;
         if is_large {
             *state.large_bytes.entry(connection_key).or_default() += byte_count;
         }
-        Ok(Permit { state: self.0.clone(), connection_key, byte_count, ticket })
+        Ok(Permit { state: self.0.clone(), connection_key, byte_count, flow: None })
     }
 }
 
@@ -182,7 +127,7 @@ mod tests {
 
     #[test]
     fn charge_describe_for_metadata_and_leave_memory_to_other_connections() {
-        let admission = Admission::new(AdmissionLimits { min_cost: 4096, max_bytes: 16 << 20 });
+        let admission = Admission::new(16 << 20);
         let collections = (1..=64).map(CollectionId).collect();
         let request = DataRequest::Describe {
             partition: GroupId(2),
@@ -193,9 +138,7 @@ mod tests {
         };
         let fill_share = |connection_key| {
             let byte_count = estimate_data_memory(&request, 100);
-            Vec::from_iter(std::iter::from_fn(|| {
-                admission.admit(connection_key, None, byte_count).ok()
-            }))
+            Vec::from_iter(std::iter::from_fn(|| admission.admit(connection_key, byte_count).ok()))
         };
         let first = fill_share(1);
         assert_eq!((first.len(), fill_share(2).len()), (4, 2));

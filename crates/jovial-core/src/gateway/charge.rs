@@ -1,8 +1,8 @@
-//! What admission control charges for each request: memory, and work in one class.
+//! What flow control charges for each request: memory, and work in one class.
 
+use jovial_proto::WorkClass;
 use jovial_proto::control::{CatalogRequest, ControlRequest};
-use jovial_proto::data::{DataRequest, Mutation, TransactionPart};
-use jovial_proto::read::Query;
+use jovial_proto::data::{DataRequest, TransactionPart};
 use jovial_types::CollectionId;
 use jovial_types::limits::MAX_METADATA_BYTES;
 
@@ -22,49 +22,23 @@ const LISTING_ENTRY_COUNT: usize = 4096;
 /// A partition ends its descriptions after the one that passes this much metadata.
 const MAX_DESCRIPTION_BYTES: usize = 1 << 20;
 
+/// The later pages of a scan are full.
+const SCAN_PAGE_COST: usize = 64;
+/// A poll costs 1 for this many targets, whether or not they have updates. One with fewer is free.
+const TARGETS_PER_LISTEN_COST_UNIT: usize = 32;
+
+/// The requests of one class and one tenant or connection, which are served in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Class {
-    /// Keyed by tenant.
-    Writes,
-    /// Commits in a reserved turn, for which writes that fill the tenant's share may be waiting.
-    ReservedCommits,
-    /// Keyed by tenant.
-    Reads,
-    /// Reads of ranges with no end, keyed by tenant.
-    Scans,
-    /// Keyed by connection.
-    Holds,
-    /// Keyed by connection.
-    Catalog,
+pub struct Flow {
+    pub(crate) class: WorkClass,
+    /// The connection for `WorkClass::Maintenance`, and otherwise the tenant.
+    pub(crate) key: u64,
 }
 
-impl Class {
-    pub const COUNT: usize = 6;
-
-    pub fn describe_excess(self) -> &'static str {
-        match self {
-            Self::Writes | Self::ReservedCommits => {
-                "the tenant has its share of the node's writes in flight"
-            }
-            Self::Reads => "the tenant has its share of the node's reads in flight",
-            Self::Scans => "the tenant has its share of the node's scans in flight",
-            Self::Holds => "the client has its share of the node's hold changes in flight",
-            Self::Catalog => "the client has its share of the catalog's requests in flight",
-        }
-    }
-
-    fn for_parts(parts: &[TransactionPart]) -> Self {
-        let is_reserved = parts.iter().any(|part| part.reservation.is_some());
-        if is_reserved { Self::ReservedCommits } else { Self::Writes }
-    }
-}
-
-/// The requests of one class and one tenant or connection, which are scheduled together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Flow(pub(super) Class, pub(super) u64);
-
+#[derive(Clone, Copy)]
 pub struct Charge {
     pub flow: Flow,
+    /// Above 0.
     pub cost: u64,
 }
 
@@ -73,67 +47,54 @@ fn get_tenant_key(catalog: &CatalogView, collection: Option<CollectionId>) -> u6
     entry.map_or(u64::MAX, |entry| entry.tenant.0.into())
 }
 
-/// Returns the charge of the node that leads or coordinates `request`, which takes `request_bytes`.
-pub fn get_data_charge(
+/// Returns the charge for `request`, which takes `request_bytes`, or `None` if it is free. A
+/// transaction of several parts costs each leader `get_part_cost` instead.
+pub fn get_charge(
     catalog: &CatalogView,
     connection_key: u64,
     request: &DataRequest,
     request_bytes: usize,
 ) -> Option<Charge> {
-    let byte_cost = request_bytes / BYTES_PER_COST_UNIT;
-    let charge_tenant = |class, cost: usize| {
-        let first = AccessSet(request).try_visit(|touch| Err(touch.collection)).err();
-        Some(Charge { flow: Flow(class, get_tenant_key(catalog, first)), cost: cost as u64 })
-    };
-    match request {
-        DataRequest::Commit { parts, .. } => match &parts[..] {
-            [part] => charge_tenant(Class::for_parts(parts), part.writes.len().max(1) + byte_cost),
-            // The leader of each part charges for its writes.
-            _ => charge_tenant(Class::for_parts(parts), parts.len()),
-        },
-        DataRequest::Mutate {
-            mutation: Mutation::Append(_) | Mutation::Stage { .. } | Mutation::StageUpdates { .. },
-            ..
-        } => charge_tenant(Class::Writes, 1 + byte_cost),
-        // A listen's long poll costs nothing while it waits.
-        DataRequest::Read(read) if read.query.updates_after.is_some() => None,
-        DataRequest::Read(read) => {
-            let class = if is_unbounded(&read.query) { Class::Scans } else { Class::Reads };
-            charge_tenant(class, 2 * read.query.targets.len() + byte_cost)
-        }
-        DataRequest::GetTimestamp
-        | DataRequest::AwaitReader { .. }
-        | DataRequest::Reserve { .. } => None,
+    let (class, byte_cost) =
+        (WorkClass::of_request(request, request_bytes)?, request_bytes / BYTES_PER_COST_UNIT);
+    let cost = match (class, request) {
         // An entry of these takes a few bytes, and far more work than a byte of a row.
-        DataRequest::Mutate { .. }
-        | DataRequest::ResolveNames(_)
-        | DataRequest::Describe { .. }
-        | DataRequest::ListHolds { .. } => Some(Charge {
-            flow: Flow(Class::Holds, connection_key),
-            cost: 1 + 4 * byte_cost as u64,
-        }),
-    }
-}
-
-/// Returns the charge for one `part` of a transaction that has several.
-pub fn get_part_charge(catalog: &CatalogView, part: &TransactionPart, part_bytes: usize) -> Charge {
-    let first = try_visit_part(part, &mut |touch| Err(touch.collection)).err();
-    let flow = Flow(Class::for_parts(std::slice::from_ref(part)), get_tenant_key(catalog, first));
-    let cost = PARTICIPANT_COST + part.writes.len() + part_bytes / BYTES_PER_COST_UNIT;
-    Charge { flow, cost: cost as u64 }
-}
-
-pub fn get_catalog_charge(
-    connection_key: u64,
-    request: &CatalogRequest,
-    request_bytes: usize,
-) -> Charge {
-    let cost = match request {
-        CatalogRequest::WatchCollections { .. } => 0,
-        CatalogRequest::ListCollections { limit, .. } => 1 + u64::from(*limit) / 64,
-        _ => 1 + (4 * request_bytes / BYTES_PER_COST_UNIT) as u64,
+        (WorkClass::Maintenance, _) => 1 + 4 * byte_cost,
+        (_, DataRequest::Read(read)) if read.query.cursor.is_some() && class.is_bulk() => {
+            SCAN_PAGE_COST
+        }
+        (WorkClass::Listen, DataRequest::Read(read)) => {
+            read.query.targets.len() / TARGETS_PER_LISTEN_COST_UNIT
+        }
+        (_, DataRequest::Read(read)) => 2 * read.query.targets.len() + byte_cost,
+        (_, DataRequest::Commit { parts, .. }) => parts[0].writes.len().max(1) + byte_cost,
+        _ => 1 + byte_cost,
     };
-    Charge { flow: Flow(Class::Catalog, connection_key), cost }
+    let key = match class {
+        WorkClass::Maintenance => connection_key,
+        _ => get_tenant_key(catalog, AccessSet(request).try_visit(|it| Err(it.collection)).err()),
+    };
+    (cost > 0).then_some(Charge { flow: Flow { class, key }, cost: cost as u64 })
+}
+
+/// Returns the cost of one `part` of a transaction that has several.
+pub fn get_part_cost(part: &TransactionPart) -> u64 {
+    let row_bytes: usize = part.writes.iter().map(|(_, rows)| rows.byte_count()).sum();
+    (PARTICIPANT_COST + part.writes.len() + row_bytes / BYTES_PER_COST_UNIT) as u64
+}
+
+pub fn get_part_charge(catalog: &CatalogView, part: &TransactionPart, part_bytes: usize) -> Charge {
+    let key = get_tenant_key(catalog, try_visit_part(part, &mut |it| Err(it.collection)).err());
+    let class = WorkClass::of_write(part.reservation.is_some(), part_bytes);
+    Charge { flow: Flow { class, key }, cost: get_part_cost(part) }
+}
+
+pub fn get_catalog_cost(request: &CatalogRequest, request_bytes: usize) -> usize {
+    match request {
+        CatalogRequest::WatchCollections { .. } => 0,
+        CatalogRequest::ListCollections { limit, .. } => 1 + *limit as usize / 64,
+        _ => 1 + 4 * request_bytes / BYTES_PER_COST_UNIT,
+    }
 }
 
 /// Returns the memory that `request` and its response take, unless that is a page.
@@ -169,9 +130,4 @@ pub fn estimate_control_memory(request: &ControlRequest, request_bytes: usize) -
 
 pub fn measure_encoded_bytes(value: &impl serde::Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("a request is serializable")
-}
-
-/// Returns whether a range of `query` has no end.
-pub fn is_unbounded(query: &Query) -> bool {
-    query.targets.iter().any(|target| target.range.end.is_none())
 }

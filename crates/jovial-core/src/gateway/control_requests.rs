@@ -15,8 +15,8 @@ use jovial_types::{GroupId, NodeId, Result};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::admission::{Admission, AdmissionLimits, Permit, get_connection_key};
-use super::charge::{estimate_control_memory, get_catalog_charge, measure_encoded_bytes};
+use super::admission::{Admission, AdmissionLimits, BUSY_RETRY_AFTER, Permit, get_connection_key};
+use super::charge::{estimate_control_memory, get_catalog_cost, measure_encoded_bytes};
 use crate::control::ControlMessage;
 use crate::replica::ReplicaHost;
 use crate::routing::{REPLY_TIMEOUT, Routes};
@@ -78,13 +78,20 @@ fn get_max_wait(request: &ControlRequest) -> Duration {
     }
 }
 
+/// The cost of the catalog's requests in flight. A connection gets more only while it has less than is free.
+const MAX_CATALOG_COST: usize = 8192;
+
 /// The control plane's side of clients' requests, as their gateway and as their leader.
 pub struct ControlRequests {
     node: NodeId,
     last_request_id: u64,
     routes: BTreeMap<GroupId, Route>,
     admission: Admission,
-    permits: FxHashMap<Caller, Permit>,
+    /// With the cost of each request.
+    permits: FxHashMap<Caller, (Permit, usize)>,
+    /// By connection. Has no zero.
+    catalog_costs: FxHashMap<u64, usize>,
+    catalog_cost_sum: usize,
 }
 
 impl ControlRequests {
@@ -94,13 +101,15 @@ impl ControlRequests {
             node,
             last_request_id: seed,
             routes: [GroupId::AUTHORITY, GroupId::CATALOG].map(|it| (it, Route::default())).into(),
-            admission: Admission::new(AdmissionLimits::default()),
+            admission: Admission::new(AdmissionLimits::default().max_bytes),
             permits: FxHashMap::default(),
+            catalog_costs: FxHashMap::default(),
+            catalog_cost_sum: 0,
         }
     }
 
     pub fn set_limits(&mut self, limits: AdmissionLimits) {
-        self.admission = Admission::new(limits);
+        self.admission = Admission::new(limits.max_bytes);
     }
 
     /// Returns the other node that requests for `group` go to, or `None` if this node answers them.
@@ -185,29 +194,40 @@ impl ControlRequests {
     }
 
     /// Holds a share of the limits for `caller`, until its reply passes `route_replies`.
-    pub fn admit_request(
-        &mut self,
-        now: Monotonic,
-        caller: Caller,
-        request: &ControlRequest,
-    ) -> Result<()> {
-        if let ControlRequest::Catalog(catalog_request) = request {
-            let (key, request_bytes) = (get_connection_key(caller), measure_encoded_bytes(request));
-            let charge = get_catalog_charge(key, catalog_request, request_bytes);
-            let byte_count =
-                caller.gateway.map_or(0, |_| estimate_control_memory(request, request_bytes));
-            self.admission.set_time(now);
-            self.permits.insert(caller, self.admission.admit(key, Some(charge), byte_count)?);
+    pub fn admit_request(&mut self, caller: Caller, request: &ControlRequest) -> Result<()> {
+        let ControlRequest::Catalog(catalog_request) = request else { return Ok(()) };
+        let (key, request_bytes) = (get_connection_key(caller), measure_encoded_bytes(request));
+        let cost = get_catalog_cost(catalog_request, request_bytes).min(MAX_CATALOG_COST / 32);
+        let used = self.catalog_costs.get(&key).copied().unwrap_or(0);
+        if cost > 0 && used + self.catalog_cost_sum >= MAX_CATALOG_COST {
+            let message = "the client has its share of the catalog's requests in flight";
+            return Err(jovial_types::Error::overloaded(message, BUSY_RETRY_AFTER));
+        }
+        let byte_count =
+            caller.gateway.map_or(0, |_| estimate_control_memory(request, request_bytes));
+        let permit = self.admission.admit(key, byte_count)?;
+        self.release_permit(caller);
+        self.permits.insert(caller, (permit, cost));
+        if cost > 0 {
+            *self.catalog_costs.entry(key).or_default() += cost;
+            self.catalog_cost_sum += cost;
         }
         Ok(())
     }
 
+    fn release_permit(&mut self, caller: Caller) {
+        let Some((_, cost @ 1..)) = self.permits.remove(&caller) else { return };
+        let key = get_connection_key(caller);
+        let used = self.catalog_costs.remove(&key).expect("the cost was added") - cost;
+        self.catalog_costs.extend((used > 0).then_some((key, used)));
+        self.catalog_cost_sum -= cost;
+    }
+
     /// Turns the replies to other gateways into messages, and releases the permits of all replies.
-    pub fn route_replies(&mut self, now: Monotonic, outputs: &mut [Output]) {
+    pub fn route_replies(&mut self, outputs: &mut [Output]) {
         for output in outputs {
             let Output::Reply { caller, result } = output else { continue };
-            self.admission.set_time(now);
-            self.permits.remove(caller);
+            self.release_permit(*caller);
             if let Caller { gateway: Some(to), request_id, .. } = *caller {
                 let result = Box::new(std::mem::replace(result, Err(Rejection::Unknown)));
                 let message =

@@ -1,21 +1,20 @@
 //! What a client's request must pass. A refused request has no effect.
 //!
 //! Any node is a gateway. Its [`RequestFilter`] validates and authorizes a request, checks its lease
-//! token and bounds its memory. The leader that serves the request then applies quotas and fair
-//! admission, to the requests of all gateways together.
+//! token and bounds its memory. The request then waits in the gateway's `queue` for credits, which its
+//! leader `grants`. That leader applies the quotas, to the requests of all gateways together.
 
 mod access_set;
 mod admission;
 mod authorization;
-mod capacity;
 mod charge;
 mod control_requests;
 mod deferral;
 mod disk_reserve;
+mod grants;
 mod leader_admission;
-mod limiter;
-mod listen_pacer;
 mod masking;
+mod queue;
 mod quotas;
 mod signature;
 mod tenants;
@@ -35,13 +34,16 @@ use self::admission::Admission;
 pub use self::admission::{AdmissionLimits, Permit};
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};
-pub use self::charge::{Flow, is_unbounded};
+pub use self::charge::Flow;
 use self::charge::{estimate_control_memory, estimate_data_memory};
+pub(crate) use self::charge::{get_charge, get_part_cost, measure_encoded_bytes};
 pub use self::control_requests::ControlForward;
 pub(crate) use self::control_requests::ControlRequests;
 pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
+pub use self::grants::Grant;
 pub(crate) use self::leader_admission::LeaderAdmission;
 use self::masking::CollectionMask;
+pub(crate) use self::queue::{GatewayQueue, Ticket};
 pub use self::quotas::{TenantBytes, WriteCharge};
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
@@ -67,7 +69,7 @@ pub struct RequestFilter {
 impl RequestFilter {
     /// `max_bytes` bounds the memory of the requests of this node's clients.
     pub fn new(max_bytes: usize) -> Self {
-        let memory = Admission::new(AdmissionLimits { max_bytes, ..AdmissionLimits::default() });
+        let memory = Admission::new(max_bytes);
         Self { tenants: RwLock::default(), signer: OnceLock::new(), memory }
     }
 
@@ -126,7 +128,7 @@ impl RequestFilter {
         let byte_count = estimate_data_memory(request, frame_bytes);
         crate::data::validate_request(request).map_err(Rejection::Failed)?;
         CollectionMask::new(&requester.principal, &tenants).mask_data_request(request);
-        self.memory.admit(requester.connection.0, None, byte_count).map_err(Rejection::Failed)
+        self.memory.admit(requester.connection.0, byte_count).map_err(Rejection::Failed)
     }
 
     /// Masks the removed collections in `request`.
@@ -143,7 +145,7 @@ impl RequestFilter {
             self.get_signer()?;
         }
         let byte_count = estimate_control_memory(request, frame_bytes);
-        self.memory.admit(requester.connection.0, None, byte_count).map_err(Rejection::Failed)
+        self.memory.admit(requester.connection.0, byte_count).map_err(Rejection::Failed)
     }
 
     /// Returns the collections that the publisher must mask.

@@ -404,5 +404,8 @@ fn answer_forwarded_data_request_when_its_link_closes() {
     let message = PeerMessage::Data(DataMessage::Response { partition, response });
     plane.handle_input(NOW, Input::Peer { from: NodeId(1), message }, &mut Vec::new());
     let request = DataRequest::ListHolds { partition, collections: Vec::new(), after: None };
-    assert_answered_on_loss(&mut plane, Input::DataRequest { caller: CALLER, request });
+    assert_answered_on_loss(
+        &mut plane,
+        Input::DataRequest { caller: CALLER, request, timeout: Duration::MAX },
+    );
 }

@@ -22,6 +22,8 @@ const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 16 << 20;
 struct Responder {
     requester: Rc<Requester>,
     frame_id: u64,
+    /// When it stopped waiting for load.
+    started_at: Duration,
     _permit: Permit,
 }
 
@@ -43,13 +45,18 @@ impl Requests {
     fn register_caller(
         &mut self,
         requester: &Rc<Requester>,
-        frame_id: u64,
+        (frame_id, started_at): (u64, Duration),
         permit: Permit,
     ) -> Caller {
         self.last_request_id += 1;
-        let responder = Responder { requester: requester.clone(), frame_id, _permit: permit };
+        let responder =
+            Responder { requester: requester.clone(), frame_id, started_at, _permit: permit };
         self.responders.insert(self.last_request_id, responder);
         Caller::new(requester.connection, self.last_request_id)
+    }
+
+    pub fn record_start(&mut self, now: Duration, caller: Caller) {
+        self.responders.entry(caller.request_id).and_modify(|responder| responder.started_at = now);
     }
 
     pub fn respond(
@@ -58,7 +65,7 @@ impl Requests {
         caller: Caller,
         mut result: Result<Response, Rejection>,
     ) {
-        let Some(Responder { requester, frame_id, .. }) =
+        let Some(Responder { requester, frame_id, started_at, .. }) =
             self.responders.remove(&caller.request_id)
         else {
             return;
@@ -66,7 +73,9 @@ impl Requests {
         if let Ok(Response::Control(response)) = &mut result {
             self.filter.prepare_response(&requester, response);
         }
-        environment.send_response(requester.connection, ResponseFrame { id: frame_id, result });
+        let frame = ResponseFrame::new(frame_id, result)
+            .with_service_time(environment.now.saturating_sub(started_at));
+        environment.send_response(requester.connection, frame);
     }
 }
 
@@ -77,7 +86,7 @@ impl Node {
         if let Some(result) = self.route_request(environment, request).transpose() {
             let process = self.process.as_mut().expect("the node is running");
             process.get_thread(PlaneKind::Data).charge_response(environment.now);
-            environment.send_response(connection, ResponseFrame { id, result });
+            environment.send_response(connection, ResponseFrame::new(id, result));
         }
     }
 
@@ -87,7 +96,7 @@ impl Node {
         environment: &mut Environment,
         InboundRequest { requester, frame, frame_bytes }: InboundRequest,
     ) -> Result<Option<Response>, Rejection> {
-        let RequestFrame { id, request } = frame;
+        let RequestFrame { id, timeout_ms, request } = frame;
         let process = self.process.as_mut().expect("the node is running");
         let (requests, publisher) = (&mut process.requests, &mut process.publisher);
         match request {
@@ -99,17 +108,18 @@ impl Node {
                     &mut request,
                     frame_bytes,
                 )?;
-                let caller = requests.register_caller(&requester, id, permit);
+                let caller = requests.register_caller(&requester, (id, environment.now), permit);
+                let timeout = Duration::from_millis(timeout_ms.into());
                 self.add_to_batch(
                     environment,
                     PlaneKind::Data,
-                    Input::DataRequest { caller, request },
+                    Input::DataRequest { caller, request, timeout },
                 );
             }
             Request::Control(mut request) => {
                 let permit =
                     requests.filter.check_control_request(&requester, &mut request, frame_bytes)?;
-                let caller = requests.register_caller(&requester, id, permit);
+                let caller = requests.register_caller(&requester, (id, environment.now), permit);
                 let input = Input::ControlRequest {
                     caller,
                     principal: requester.identity.clone(),

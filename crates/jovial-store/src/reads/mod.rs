@@ -9,9 +9,9 @@ mod fair_queue;
 use std::io;
 use std::sync::Arc;
 use std::thread::ThreadId;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use jovial_core::gateway::{Flow, Permit, is_unbounded};
+use jovial_core::gateway::{Flow, Permit};
 use jovial_core::{Caller, Input, PlaneKind};
 use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
@@ -72,11 +72,11 @@ pub fn convert_page(page: Result<ReadPage>) -> Result<Response, Rejection> {
 
 /// Returns whether `query` probably fills its page.
 pub fn is_scan(query: &Query) -> bool {
-    query.cursor.is_some() || (is_unbounded(query) && query.updates_after.is_none())
+    query.cursor.is_some() || (query.is_unbounded() && query.updates_after.is_none())
 }
 
-/// Listens and moves have no flow, so they share one turn.
-type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>)>;
+/// Moves and narrow listens have no flow, so they share one turn. Each read has the time of its arrival.
+type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>, Instant)>;
 
 /// The reader whose page each thread is reading, unless it was answered already.
 type ActiveReaders = Arc<Mutex<FxHashMap<ThreadId, Option<Reader>>>>;
@@ -108,16 +108,16 @@ impl ReadPool {
         let running =
             Vec::from_iter(self.active_readers.lock().values_mut().filter_map(Option::take));
         let queued = [&self.small_reads, &self.scans].into_iter().flat_map(|it| it.take_all());
-        for reader in running.into_iter().chain(queued.map(|(_, reader, _)| reader)) {
+        for reader in running.into_iter().chain(queued.map(|(_, reader, ..)| reader)) {
             reader.deliver_page(Err(Error::new(ErrorKind::Unavailable, "the node's disk hangs")));
         }
     }
 
     /// Answers `overloaded` if the reader's flow has its share of the queue.
     pub fn submit(&self, read: PinnedRead, is_scan: bool, reader: Reader, permit: Option<Permit>) {
-        let flow = permit.as_ref().and_then(Permit::get_flow);
+        let flow = permit.as_ref().and_then(|permit| permit.flow);
         let queue = if is_scan { &self.scans } else { &self.small_reads };
-        if let Err((_, reader, _)) = queue.try_push(flow, (read, reader, permit)) {
+        if let Err((_, reader, ..)) = queue.try_push(flow, (read, reader, permit, Instant::now())) {
             let message = format!("too many reads wait for the disk: limit={QUEUE_CAPACITY}");
             reader.deliver_page(Err(Error::overloaded(message, RETRY_AFTER)));
         }
@@ -135,9 +135,12 @@ fn start_threads(
         std::thread::Builder::new().name(name.into()).spawn(move || {
             let thread = std::thread::current().id();
             loop {
-                let (read, reader, _permit) = queue.pop();
-                let admission = match &reader {
-                    Reader::Client(responder) => check_congestion(responder),
+                let (read, mut reader, _permit, queued_at) = queue.pop();
+                let admission = match &mut reader {
+                    Reader::Client(responder) => {
+                        responder.started_at += queued_at.elapsed();
+                        check_congestion(responder)
+                    }
                     Reader::Plane { .. } => Ok(()),
                 };
                 active_readers.lock().insert(thread, Some(reader));

@@ -67,6 +67,10 @@ fn create_share(sequence: u64, table: CollectionId, value_bytes: usize, diff: i6
     }
 }
 
+fn create_admission() -> LeaderAdmission {
+    LeaderAdmission::new(NodeId(1), AdmissionLimits::default())
+}
+
 /// Each sequence number comes from another gateway.
 fn create_caller(sequence: u64) -> Caller {
     Caller { gateway: Some(NodeId(sequence as u32)), connection: ConnectionId(1), request_id: 1 }
@@ -78,13 +82,20 @@ fn admit_commit(
     share: Transaction,
 ) -> bool {
     let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
-    admission.admit_request(NOW, catalog, create_caller(share.attempt.sequence), &request).is_ok()
+    admission
+        .admit_request(
+            NOW,
+            catalog,
+            (create_caller(share.attempt.sequence), Monotonic::MAX),
+            &request,
+        )
+        .is_ok()
 }
 
 #[test]
 fn share_one_write_rate_among_gateways_and_parts() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(10_000), storage_bytes: None });
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     let admit = |sequence: &u64| match sequence % 2 {
         0 => admit_commit(&mut admission, &catalog, create_share(*sequence, ORDERS, 1000, 1)),
         _ => admit_transaction(&mut admission, &catalog, &create_shares(*sequence, 2, 500)).is_ok(),
@@ -94,28 +105,22 @@ fn share_one_write_rate_among_gateways_and_parts() {
 }
 
 #[test]
-fn limit_tenant_over_all_gateways_until_its_requests_are_answered() {
-    let catalog = create_catalog(Quota::default());
-    let mut admission = LeaderAdmission::new(AdmissionLimits { min_cost: 900, max_bytes: 1 << 20 });
-    let mut admit = |sequence, table| {
-        admit_commit(&mut admission, &catalog, create_share(sequence, table, 1, 1))
-    };
-    assert_eq!((0..1000).filter(|sequence| admit(*sequence, ORDERS)).count(), 300);
-    admission.release_request(create_caller(0));
-    assert!(admit_commit(&mut admission, &catalog, create_share(1000, ORDERS, 1, 1)));
-    assert!(admit_commit(&mut admission, &catalog, create_share(1001, RIVAL, 1, 1)));
-}
-
-#[test]
 fn refuse_rows_under_storage_pressure() {
     let catalog = create_catalog(Quota::default());
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     admission.storage_refusal = Some(Error::overloaded("full", Duration::ZERO));
     assert!(!admit_commit(&mut admission, &catalog, create_share(1, ORDERS, 1, 1)));
-    assert!(admission.admit_part(NOW, &catalog, &create_share(2, ORDERS, 1, 1)).is_err());
+    assert!(
+        admission.admit_part(NOW, &catalog, NodeId(1), &create_share(2, ORDERS, 1, 1)).is_err()
+    );
     assert!(
         admission
-            .admit_request(NOW, &catalog, create_caller(3), &DataRequest::GetTimestamp)
+            .admit_request(
+                NOW,
+                &catalog,
+                (create_caller(3), Monotonic::MAX),
+                &DataRequest::GetTimestamp
+            )
             .is_ok()
     );
 }
@@ -128,7 +133,7 @@ fn create_commit(table: CollectionId, value_bytes: usize) -> DataRequest {
 #[test]
 fn exempt_key_record_from_full_disk_but_not_from_flush_backlog() {
     let catalog = create_catalog(Quota::default());
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     admission.storage_refusal = Some(Error::overloaded("full", Duration::ZERO));
     assert!(!admit_commit(&mut admission, &catalog, create_share(1, KEYS, 1, 1)));
     admission.is_disk_nearly_full = true;
@@ -196,12 +201,12 @@ fn reset_key_record_counts_without_a_write_when_the_partition_has_space() {
 #[test]
 fn allow_bounded_retractions_and_outcomes_over_storage_quota() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: None, storage_bytes: Some(1) });
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     admission.tenant_bytes = [(GroupId(2), vec![(TenantId(1), 1 << 20)])].into();
     let mut admit = |table, value_bytes, diff| {
         let is_admitted =
             admit_commit(&mut admission, &catalog, create_share(1, table, value_bytes, diff));
-        admission.release_request(create_caller(1));
+        admission.release_request(NOW, create_caller(1), true);
         is_admitted
     };
     assert!(!admit(ORDERS, 1, 1) && admit(KEYS, 1, 1));
@@ -227,8 +232,13 @@ fn admit_transaction(
     let attempt = shares[0].attempt;
     let parts = shares.iter().map(|share| share.part.clone()).collect();
     let caller = Caller::new(ConnectionId(1), attempt.sequence);
-    admission.admit_request(NOW, catalog, caller, &DataRequest::Commit { attempt, parts })?;
-    shares.iter().try_for_each(|share| admission.admit_part(NOW, catalog, share))
+    admission.admit_request(
+        NOW,
+        catalog,
+        (caller, Monotonic::MAX),
+        &DataRequest::Commit { attempt, parts },
+    )?;
+    shares.iter().try_for_each(|share| admission.admit_part(NOW, catalog, NodeId(1), share))
 }
 
 #[test]
@@ -237,21 +247,14 @@ fn count_charges_of_transaction_only_against_other_requests() {
     let (no_quota, write_rate) =
         (Quota::default(), Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
     // Each transaction's earlier charges reach a limit before its last part is admitted.
-    for (limits, quota, has_other_tenant, partition_count, value_bytes, expected_message) in [
-        (AdmissionLimits { min_cost: 16, ..defaults }, no_quota, true, 2, 1, "writes in flight"),
-        (defaults, no_quota, true, 2, 200 << 10, "writes in flight"),
-        (defaults, no_quota, true, 64, 1, "writes in flight"),
-        (defaults, no_quota, false, 16, 200 << 10, "writes in flight"),
-        (AdmissionLimits { max_bytes: 2 << 20, ..defaults }, no_quota, false, 2, 1 << 19, "bytes"),
-        (defaults, write_rate, false, 2, 2000, "write quota"),
+    for (limits, quota, partition_count, value_bytes, expected_message) in [
+        (AdmissionLimits { max_bytes: 2 << 20, ..defaults }, no_quota, 2, 1 << 19, "bytes"),
+        (defaults, write_rate, 2, 2000, "write quota"),
     ] {
         let case =
             format!("{limits:?} partition_count={partition_count} value_bytes={value_bytes}");
-        let (catalog, mut admission) = (create_catalog(quota), LeaderAdmission::new(limits));
-        if has_other_tenant {
-            assert!(admit_commit(&mut admission, &catalog, create_share(9, RIVAL, 1, 1)));
-            admission.release_request(create_caller(9));
-        }
+        let (catalog, mut admission) =
+            (create_catalog(quota), LeaderAdmission::new(NodeId(1), limits));
         let mut admit = |sequence| {
             let shares = create_shares(sequence, partition_count, value_bytes);
             admit_transaction(&mut admission, &catalog, &shares).map_err(|error| error.to_string())
@@ -265,20 +268,20 @@ fn count_charges_of_transaction_only_against_other_requests() {
 #[test]
 fn admit_part_after_its_coordinator_has_stopped_counting() {
     let catalog = create_catalog(Quota::default());
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     let shares = create_shares(1, 3, 1);
     admit_transaction(&mut admission, &catalog, &shares[..2]).unwrap();
     let later = NOW + PART_TIMEOUT;
-    admission.admit_part(later, &catalog, &shares[2]).unwrap();
-    admission.release_request(Caller::new(ConnectionId(1), 1));
-    admission.check_timeouts(later, &catalog, Duration::ZERO);
+    admission.admit_part(later, &catalog, NodeId(1), &shares[2]).unwrap();
+    admission.release_request(NOW, Caller::new(ConnectionId(1), 1), true);
+    admission.check_timeouts(later, &catalog);
     assert_eq!((admission.coordinated.len(), admission.parts.len()), (0, 1));
 }
 
 #[test]
 fn refuse_part_over_write_rate_after_part_without_rows() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     assert!(admit_commit(&mut admission, &catalog, create_share(1, ORDERS, 2000, 1)));
     let mut shares = create_shares(2, 2, 1);
     shares[0].part.writes.clear();
@@ -289,11 +292,11 @@ fn refuse_part_over_write_rate_after_part_without_rows() {
 #[test]
 fn admit_only_resent_transaction_over_write_rate() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     let shares = create_shares(1, 2, 2000);
     admit_transaction(&mut admission, &catalog, &shares).unwrap();
-    admission.release_request(Caller::new(ConnectionId(1), 1));
-    shares.iter().for_each(|share| admission.release_part(share.part.partition, share.id()));
+    admission.release_request(NOW, Caller::new(ConnectionId(1), 1), true);
+    shares.iter().for_each(|share| admission.release_part(NOW, share.part.partition, share.id()));
     admit_transaction(&mut admission, &catalog, &shares).unwrap();
     let error =
         admit_transaction(&mut admission, &catalog, &create_shares(2, 2, 2000)).unwrap_err();
@@ -311,7 +314,7 @@ fn advance_sequence(request: &mut DataRequest) {
 /// under a rate of 100,000. Returns the percentage of that rate that each node admits.
 fn measure_shares_of_rate(periods_ms: &[u64], value_bytes: usize, copy_count: usize) -> Vec<usize> {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(100_000), storage_bytes: None });
-    let create_node = |_| (LeaderAdmission::new(AdmissionLimits::default()), 0);
+    let create_node = |_| (create_admission(), 0);
     let mut nodes: Vec<_> = periods_ms.iter().map(create_node).collect();
     let share = create_share(1, ORDERS, value_bytes, 1);
     let mut request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
@@ -321,7 +324,9 @@ fn measure_shares_of_rate(periods_ms: &[u64], value_bytes: usize, copy_count: us
             let (admission, byte_count) = &mut nodes[index];
             advance_sequence(&mut request);
             if elapsed_ms % period_ms == 0
-                && admission.admit_request(now, &catalog, create_caller(1), &request).is_ok()
+                && admission
+                    .admit_request(now, &catalog, (create_caller(1), Monotonic::MAX), &request)
+                    .is_ok()
             {
                 admission.quotas.settle_charges(now, create_caller(1), true);
                 *byte_count += value_bytes;
@@ -363,8 +368,7 @@ fn leave_whole_write_rate_to_only_busy_node_despite_duplicated_charges() {
 #[test]
 fn add_no_debt_for_old_charges_that_arrive_together() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
-    let [mut sender, mut receiver] =
-        [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    let [mut sender, mut receiver] = [(); 2].map(|()| create_admission());
     assert!(admit_commit(&mut sender, &catalog, create_share(1, ORDERS, 500, 1)));
     sender.quotas.settle_charges(NOW, create_caller(1), true);
     let charges = sender.quotas.take_charges(sender.quotas.get_send_time().unwrap()).unwrap();
@@ -379,11 +383,11 @@ fn add_no_debt_for_old_charges_that_arrive_together() {
 #[test]
 fn limit_maintenance_of_keys_apart_from_write_rate() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     let mut admit = |sequence, table, value_bytes, diff| {
         let share = create_share(sequence, table, value_bytes, diff);
         let is_admitted = admit_commit(&mut admission, &catalog, share);
-        admission.release_request(create_caller(sequence));
+        admission.release_request(NOW, create_caller(sequence), true);
         is_admitted
     };
     assert_eq!((0..100).filter(|sequence| admit(*sequence, KEYS, 10_000, -1)).count(), 30);
@@ -397,7 +401,7 @@ fn limit_maintenance_of_keys_apart_from_write_rate() {
 fn admit_small_writes_beside_large_ones_at_write_rate() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(100_000), storage_bytes: None });
     for small_bytes in [100, 10_000] {
-        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut admission = create_admission();
         // The large writer is always the first to retry.
         let mut writers = [(150_000, 1), (small_bytes, 200)].map(|(value_bytes, period_ms)| {
             let share = create_share(1, ORDERS, value_bytes, 1);
@@ -410,7 +414,9 @@ fn admit_small_writes_beside_large_ones_at_write_rate() {
             for (request, value_bytes, period_ms, admitted_ms) in &mut writers {
                 advance_sequence(request);
                 if elapsed_ms % *period_ms == 0
-                    && admission.admit_request(now, &catalog, create_caller(1), request).is_ok()
+                    && admission
+                        .admit_request(now, &catalog, (create_caller(1), Monotonic::MAX), request)
+                        .is_ok()
                 {
                     (*admitted_ms, total_bytes) = (elapsed_ms, total_bytes + *value_bytes);
                 }
@@ -426,7 +432,7 @@ fn admit_small_writes_beside_large_ones_at_write_rate() {
 fn bound_retractions_of_absent_rows_although_they_are_measured() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: None, storage_bytes: Some(1) });
     for (value_bytes, stored_row_bytes) in [(100_000, 100_020), (100_000, 200_000), (0, 40)] {
-        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut admission = create_admission();
         let mut stored_bytes = 1000;
         for _ in 0..100 {
             admission.tenant_bytes = [(GroupId(2), vec![(TenantId(1), stored_bytes)])].into();
@@ -436,7 +442,7 @@ fn bound_retractions_of_absent_rows_although_they_are_measured() {
                 {
                     break;
                 }
-                admission.release_request(create_caller(1));
+                admission.release_request(NOW, create_caller(1), true);
                 stored_bytes += stored_row_bytes;
             }
         }
@@ -464,13 +470,15 @@ fn admit_commit_after(
     let share = create_share(sequence, ORDERS, value_bytes, 1);
     let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
     let now = NOW + Duration::from_secs(elapsed_secs);
-    admission.admit_request(now, catalog, create_caller(sequence), &request).is_ok()
+    admission
+        .admit_request(now, catalog, (create_caller(sequence), Monotonic::MAX), &request)
+        .is_ok()
 }
 
 #[test]
 fn refund_aborted_transaction_without_charging_other_nodes() {
     let catalog = build_catalog(2, Some(1000));
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     for (sequence, may_have_effect) in [(1, false), (2, false), (3, true)] {
         admit_transaction(&mut admission, &catalog, &create_shares(sequence, 2, 10_000)).unwrap();
         assert_eq!(admission.quotas.get_send_time(), None);
@@ -492,11 +500,11 @@ fn refund_no_debt_of_another_write() {
         [(100, &[][..]), (1, &[Some(100_000)]), (0, &[None, Some(1000)])]
     {
         let mut catalog = build_catalog(2, Some(1000));
-        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut admission = create_admission();
         assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
         for (version, rate) in (3..).zip(later_rates) {
             catalog = build_catalog(version, *rate);
-            admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+            admission.check_timeouts(NOW, &catalog);
         }
         assert!(admit_commit_after(&mut admission, &catalog, elapsed_secs, 2, 100_000));
         admission.quotas.settle_charges(
@@ -512,7 +520,7 @@ fn refund_no_debt_of_another_write() {
 #[test]
 fn refund_nothing_for_reused_request_id() {
     let catalog = build_catalog(2, Some(1000));
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 1));
     assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
     admission.quotas.settle_charges(NOW, create_caller(1), false);
@@ -522,10 +530,10 @@ fn refund_nothing_for_reused_request_id() {
 #[test]
 fn admit_resend_of_attempt_with_unknown_outcome() {
     let catalog = build_catalog(2, Some(1000));
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
     admission.quotas.settle_charges(NOW, create_caller(1), true);
-    admission.release_request(create_caller(1));
+    admission.release_request(NOW, create_caller(1), true);
     let is_admitted = admit_commit_after(&mut admission, &catalog, 0, 1, 100_000);
     assert!(is_admitted, "the resend was refused for the charge of its own attempt");
     assert!(!admit_commit_after(&mut admission, &catalog, 0, 1, 100_001));
@@ -537,14 +545,14 @@ fn admit_resend_of_attempt_with_unknown_outcome() {
 fn admit_send(admission: &mut LeaderAdmission, catalog: &CatalogView, caller: Caller) {
     let share = create_share(1, ORDERS, 100_000, 1);
     let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
-    admission.admit_request(NOW, catalog, caller, &request).unwrap();
+    admission.admit_request(NOW, catalog, (caller, Monotonic::MAX), &request).unwrap();
 }
 
 #[test]
 fn refund_attempt_only_if_none_of_its_sends_has_effect() {
     let catalog = build_catalog(2, Some(1000));
     for effects in [[false, false], [false, true], [true, false], [true, true]] {
-        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut admission = create_admission();
         (1..=2).for_each(|index| admit_send(&mut admission, &catalog, create_caller(index)));
         for (index, may_have_effect) in (1..).zip(effects) {
             admission.quotas.settle_charges(NOW, create_caller(index), may_have_effect);
@@ -562,7 +570,7 @@ fn count_attempt_once_that_two_leaders_admit() {
     let catalog = build_catalog(2, Some(1000));
     // The first step of a node admits a send, the second answers it, and the third sends the charge.
     for steps in [[0, 0, 0, 1, 1, 1], [0, 1, 0, 0, 1, 1], [0, 1, 0, 1, 0, 1]] {
-        let mut nodes = [(); 3].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        let mut nodes = [(); 3].map(|()| create_admission());
         nodes.iter_mut().for_each(|node| assert!(node.quotas.follow_catalog(&catalog)));
         let mut step_counts = [0; 2];
         for index in steps {
@@ -590,7 +598,7 @@ fn count_attempt_once_that_two_leaders_admit() {
 #[should_panic(expected = "the retry was refused for the charge of its aborted attempt")]
 fn admit_retry_of_attempt_that_is_aborted_after_unknown_outcome() {
     let catalog = build_catalog(2, Some(1000));
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     for (index, may_have_effect) in [(1, true), (2, false)] {
         admit_send(&mut admission, &catalog, create_caller(index));
         admission.quotas.settle_charges(NOW, create_caller(index), may_have_effect);
@@ -601,10 +609,10 @@ fn admit_retry_of_attempt_that_is_aborted_after_unknown_outcome() {
 
 #[test]
 fn apply_raised_write_rate_while_tenant_is_idle() {
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     assert!(admit_commit_after(&mut admission, &build_catalog(2, Some(1000)), 0, 1, 1_000_000));
     let catalog = build_catalog(3, Some(100_000));
-    admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+    admission.check_timeouts(NOW, &catalog);
     assert!(!admit_commit_after(&mut admission, &catalog, 8, 2, 1));
     assert!(admit_commit_after(&mut admission, &catalog, 10, 2, 1));
 }
@@ -618,11 +626,11 @@ fn keep_debt_when_write_rate_is_lowered_and_raised() {
         (&[(1000, 100_000), (10, 0), (2000, 0), (4000, 0)], 25),
         (&[(1000, 100), (10, 100_000), (1000, 0)], 100),
     ] {
-        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut admission = create_admission();
         let mut catalog = CatalogView::default();
         for (version, (rate, value_bytes)) in (2..).zip(steps) {
             catalog = build_catalog(version, Some(*rate));
-            admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+            admission.check_timeouts(NOW, &catalog);
             if *value_bytes > 0 {
                 assert!(admit_commit_after(&mut admission, &catalog, 0, version, *value_bytes));
             }
@@ -634,15 +642,15 @@ fn keep_debt_when_write_rate_is_lowered_and_raised() {
 
 /// Lowers a write rate of 1,000 to 10 and restores it. Returns the final catalog.
 fn lower_and_restore_write_rate(admission: &mut LeaderAdmission) -> CatalogView {
-    admission.check_timeouts(NOW, &build_catalog(3, Some(10)), Duration::ZERO);
+    admission.check_timeouts(NOW, &build_catalog(3, Some(10)));
     let catalog = build_catalog(4, Some(1000));
-    admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+    admission.check_timeouts(NOW, &catalog);
     catalog
 }
 
 #[test]
 fn refund_whole_charge_after_write_rate_is_lowered_and_restored() {
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     admit_send(&mut admission, &build_catalog(2, Some(1000)), create_caller(1));
     let catalog = lower_and_restore_write_rate(&mut admission);
     admission.quotas.settle_charges(NOW, create_caller(1), false);
@@ -651,7 +659,7 @@ fn refund_whole_charge_after_write_rate_is_lowered_and_restored() {
 
 #[test]
 fn send_whole_charge_after_write_rate_is_lowered_and_restored() {
-    let [mut sender, mut peer] = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    let [mut sender, mut peer] = [(); 2].map(|()| create_admission());
     admit_send(&mut sender, &build_catalog(2, Some(1000)), create_caller(1));
     sender.quotas.settle_charges(NOW, create_caller(1), true);
     let catalog = lower_and_restore_write_rate(&mut sender);
@@ -667,11 +675,11 @@ fn send_whole_charge_after_write_rate_is_lowered_and_restored() {
 fn keep_whole_charge_that_is_sent_while_write_rate_is_lowered() {
     // The first rate is the control, which changes nothing.
     for interim_rate in [1000, 10] {
-        let mut nodes = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        let mut nodes = [(); 2].map(|()| create_admission());
         let set_write_rate = |nodes: &mut [LeaderAdmission; 2], version, rate| {
             let catalog = build_catalog(version, Some(rate));
             for node in nodes {
-                node.check_timeouts(NOW, &catalog, Duration::ZERO);
+                node.check_timeouts(NOW, &catalog);
             }
             catalog
         };
@@ -691,7 +699,7 @@ fn keep_whole_charge_that_is_sent_while_write_rate_is_lowered() {
 
 #[test]
 fn ignore_repeated_charge_after_write_rate_is_lowered_and_restored() {
-    let [mut sender, mut peer] = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    let [mut sender, mut peer] = [(); 2].map(|()| create_admission());
     let catalog = build_catalog(2, Some(1000));
     // Their sum is between half of the burst and the burst, and their charge names no attempt.
     for sequence in 1..=10 {
@@ -709,7 +717,7 @@ fn ignore_repeated_charge_after_write_rate_is_lowered_and_restored() {
 
 #[test]
 fn keep_maintenance_debt_after_write_rate_is_lowered_and_restored() {
-    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admission = create_admission();
     let catalog = build_catalog(2, Some(1000));
     assert!(admit_commit(&mut admission, &catalog, create_share(1, KEYS, 500_000, -1)));
     let catalog = lower_and_restore_write_rate(&mut admission);
@@ -726,7 +734,7 @@ fn pay_debt_at_raised_write_rate() {
         (&[None, Some(1000)], [true, true, false]),
     ] {
         let mut catalog = build_catalog(2, Some(1000));
-        let mut nodes = [(); 3].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        let mut nodes = [(); 3].map(|()| create_admission());
         assert!(admit_commit(&mut nodes[0], &catalog, create_share(1, ORDERS, 1_000_000, 1)));
         nodes[0].quotas.settle_charges(NOW, create_caller(1), true);
         let charges = nodes[0].quotas.take_charges(NOW).unwrap();

@@ -54,10 +54,6 @@ pub struct StoreArgs {
     /// [default: 750 per core, at most 12000]
     #[arg(long, value_name = "COUNT")]
     relay_packet_rate: Option<u32>,
-    /// The table writes that may always be in flight. A faster node admits more
-    /// [default: 2048 per core, at most 16384]
-    #[arg(long, value_name = "COUNT")]
-    admission_limit: Option<u32>,
     /// The threads that decode client requests. With 0, the data thread serves clients itself
     /// [default: 1, or 0 on up to 2 cores]
     #[arg(long, value_name = "COUNT")]

@@ -281,8 +281,6 @@ impl WaitingRead {
 #[derive(Debug, Default)]
 pub struct Reads {
     next_id: u64,
-    /// Reads that are not checked before the time in their key.
-    delayed: BTreeMap<(Monotonic, u64), WaitingRead>,
     /// Reads that are checked on the next poll.
     active: Vec<WaitingRead>,
     /// Reads that are checked when `progress` changes, or at `next_check_at`.
@@ -300,23 +298,17 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// The read's `max_wait` counts from `start_at`.
     pub fn add_read(
         &mut self,
         now: Monotonic,
-        start_at: Monotonic,
         caller: Caller,
         request: ReadRequest,
         floor: Timestamp,
     ) {
         let ReadRequest { time, query, max_wait, .. } = request;
-        let deadline = start_at + max_wait.min(MAX_WAIT);
+        let deadline = now + max_wait.min(MAX_WAIT);
         let read = WaitingRead { caller, time, floor, query, deadline, awaited: None };
-        if start_at <= now {
-            return self.active.push(read);
-        }
-        self.next_id += 1;
-        self.delayed.insert((start_at, self.next_id), read);
+        self.active.push(read);
     }
 
     /// Answers `caller` when a read waits for `source` to reach a timestamp above `above`.
@@ -345,7 +337,6 @@ impl Reads {
             .first()
             .map(|(deadline, _)| *deadline)
             .into_iter()
-            .chain(self.delayed.keys().next().map(|(start_at, _)| *start_at))
             .chain(self.next_check_at)
             .chain(self.writers.get_deadline())
             .min()
@@ -390,8 +381,6 @@ impl Reads {
         {
             self.unpark_read(id);
         }
-        let due = self.delayed.extract_if(..=(context.now, u64::MAX), |_, _| true);
-        self.active.extend(due.map(|(_, read)| read));
         let mut required_closed = Timestamp::MIN;
         let progress = (version, revealed_closed);
         if std::mem::replace(&mut self.progress, progress) != progress
@@ -494,7 +483,6 @@ impl Reads {
         let writers = self.new_writers.into_iter().chain(self.writers.into_values());
         self.active
             .into_iter()
-            .chain(self.delayed.into_values())
             .chain(self.awaiting_closed)
             .chain(self.parked.into_values())
             .map(|read| read.caller)

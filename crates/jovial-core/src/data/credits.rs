@@ -1,0 +1,111 @@
+//! Flow control between gateways and leaders: requests wait for credits here, and grants are exchanged.
+
+use std::time::Duration;
+
+use jovial_proto::data::{DataRequest, DataResponse, Outcome};
+use jovial_proto::{Rejection, WorkClass};
+use jovial_types::Error;
+
+use super::outbox::Outgoing;
+use super::requests::get_partition;
+use super::{DataMessage, DataPlane};
+use crate::gateway::{Ticket, get_charge, get_part_cost, measure_encoded_bytes};
+use crate::{Caller, Monotonic, Now, Output};
+
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// Returns the answer to a request whose client has stopped waiting.
+pub(super) fn build_deadline_rejection() -> Rejection {
+    Rejection::Failed(Error::overloaded("the request's deadline passed in a queue", RETRY_AFTER))
+}
+
+impl DataPlane {
+    /// Routes a request of one of this node's clients, as soon as it has credits.
+    pub(super) fn submit_request(
+        &mut self,
+        now: Now,
+        (caller, deadline): (Caller, Monotonic),
+        request: DataRequest,
+    ) -> Result<(), Rejection> {
+        if now.monotonic >= deadline {
+            return Err(build_deadline_rejection());
+        }
+        let request = match self.build_ticket(caller, &request, deadline) {
+            Some(ticket) => self.queue.submit_request(now.monotonic, (caller, request), ticket),
+            None => Some(request),
+        };
+        request.map_or(Ok(()), |request| self.route_request(now, caller, request))
+    }
+
+    /// Returns `None` if `request` is free, or has no leader to take credits from.
+    fn build_ticket(
+        &self,
+        caller: Caller,
+        request: &DataRequest,
+        deadline: Monotonic,
+    ) -> Option<Ticket> {
+        let (partition, request_bytes) = (get_partition(request)?, measure_encoded_bytes(request));
+        let charge = get_charge(self.link.catalog(), caller.connection.0, request, request_bytes)?;
+        let mut ticket = Ticket::new(charge.flow, deadline);
+        match request {
+            DataRequest::Commit { parts, .. } if parts.len() > 1 => {
+                for part in parts {
+                    ticket.add_cost(self.find_leader_node(part.partition)?, get_part_cost(part));
+                }
+            }
+            _ => ticket.add_cost(self.find_leader_node(partition)?, charge.cost),
+        }
+        Some(ticket)
+    }
+
+    /// Routes the waiting requests that now have credits.
+    pub(super) fn start_queued_requests(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        while let Some((caller, request)) = self.queue.pop_request(now.monotonic) {
+            outputs.push(Output::Started { caller });
+            if let Err(rejection) = self.route_request(now, caller, request) {
+                self.outbox.reject(caller, rejection);
+            }
+        }
+    }
+
+    pub(super) fn refuse_expired_requests(&mut self, now: Monotonic) {
+        for (caller, leader) in self.queue.take_expired(now) {
+            let message = format!("node {leader} has had no capacity for half of the timeout");
+            self.outbox.reject(caller, Rejection::Failed(Error::overloaded(message, RETRY_AFTER)));
+        }
+    }
+
+    /// Tells the gateways of a change in their credits.
+    pub(super) fn send_grants(&mut self, now: Monotonic) {
+        let grants = &mut self.admission.grants;
+        for gateway in grants.update_grant(now, self.link.timeline().get_min_round_trip()) {
+            self.outbox.send(Outgoing::Message(gateway, DataMessage::Grant(grants.grant())));
+        }
+    }
+
+    /// Returns what `caller` had of this node, as its gateway and as its leader.
+    pub(super) fn release_credits(
+        &mut self,
+        now: Monotonic,
+        caller: Caller,
+        result: &Result<DataResponse, Rejection>,
+    ) {
+        self.admission.release_request(now, caller, matches!(result, Ok(DataResponse::Outcome(_))));
+        if let Some(Ticket { flow, started_at, .. }) = self.queue.release_request(caller)
+            && let (WorkClass::Write, Ok(DataResponse::Outcome(Outcome::Committed(_)))) =
+                (flow.class, result)
+        {
+            self.admission.grants.record_forwarded_write(flow.key, now.saturating_sub(started_at));
+        }
+    }
+
+    /// Hands each read its permit, and returns its credits: the driver schedules the reading of pages.
+    pub(super) fn release_reads(&mut self, now: Monotonic, outputs: &mut [Output]) {
+        for output in outputs {
+            if let Output::Read { caller, permit: permit @ None, .. } = output {
+                *permit = self.admission.release_request(now, *caller, false);
+                self.queue.release_request(*caller);
+            }
+        }
+    }
+}

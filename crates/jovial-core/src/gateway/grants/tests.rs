@@ -1,0 +1,121 @@
+//! A leader that works in order of arrival, with one gateway that uses all of its credits.
+
+use std::collections::VecDeque;
+
+use super::*;
+use crate::gateway::Flow;
+
+const STEP: Duration = Duration::from_millis(1);
+
+struct Model {
+    controller: GrantController,
+    now: Monotonic,
+    /// The latency on an idle node.
+    delay: Duration,
+    cost_per_step: u64,
+    busy_until: Monotonic,
+    in_flight: VecDeque<(Monotonic, Work)>,
+    message_count: usize,
+}
+
+/// Of the second half of a run.
+#[derive(Debug, Default)]
+struct Summary {
+    /// The share of the node's capacity that the busy tenants used.
+    busy_percent: u64,
+    /// Of the tenant that writes once in 10 ms.
+    mean_latency_ms: u64,
+}
+
+impl Model {
+    fn new(delay_ms: u64, cost_per_step: u64) -> Self {
+        Self {
+            controller: GrantController::new(Grant::default().total),
+            now: Monotonic::ZERO,
+            delay: Duration::from_millis(delay_ms),
+            cost_per_step,
+            busy_until: Monotonic::ZERO,
+            in_flight: VecDeque::new(),
+            message_count: 0,
+        }
+    }
+
+    fn start_work(&mut self, class: WorkClass, key: u64, cost: u64) -> Duration {
+        let charge = Charge { flow: Flow { class, key }, cost };
+        self.busy_until =
+            self.busy_until.max(self.now) + STEP * cost as u32 / self.cost_per_step as u32;
+        let work = self.controller.begin_work(self.now, NodeId(1), charge);
+        self.in_flight.push_back((self.busy_until + self.delay, work));
+        self.busy_until + self.delay - self.now
+    }
+
+    /// Runs for 30 s, in which `tenant_count` tenants offer twice the capacity in requests of `class`.
+    fn run_load(&mut self, class: WorkClass, tenant_count: u64, cost: u64) -> Summary {
+        let (mut summary, mut offered_cost) = (Summary::default(), 0);
+        for step in 0..30_000 {
+            self.now += STEP;
+            while let Some((_, work)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
+                self.controller.finish_work(self.now, work, true);
+            }
+            self.message_count += self.controller.update_grant(self.now, self.delay / 2).len();
+            let weight = u64::from(step >= 15_000);
+            if step % 10 == 0 {
+                summary.mean_latency_ms +=
+                    weight * self.start_work(WorkClass::Write, 0, 1).as_millis() as u64;
+            }
+            let Grant { total, dominant, bulk } = self.controller.grant();
+            let limit = match (class, tenant_count) {
+                (_, 0) => 0,
+                (WorkClass::BulkWrite, _) => bulk,
+                (_, 1) => dominant.min(total / 2),
+                _ => total,
+            };
+            offered_cost =
+                (offered_cost + 2 * self.cost_per_step).min(cost.max(2 * self.cost_per_step));
+            while offered_cost >= cost
+                && self.controller.gateways[&NodeId(1)].in_flight[usize::from(class.is_bulk())]
+                    < limit
+            {
+                self.start_work(class, 1 + step % tenant_count, cost);
+                (offered_cost, summary.busy_percent) =
+                    (offered_cost - cost, summary.busy_percent + weight * cost);
+            }
+        }
+        Summary {
+            busy_percent: summary.busy_percent / (150 * self.cost_per_step),
+            mean_latency_ms: summary.mean_latency_ms / 1500,
+        }
+    }
+}
+
+#[test]
+fn send_no_grant_below_capacity() {
+    for delay_ms in [2, 44, 400] {
+        let mut model = Model::new(delay_ms, 10);
+        model.run_load(WorkClass::Write, 0, 1);
+        assert_eq!(model.message_count, 0, "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn follow_bandwidth_times_delay_under_overload() {
+    for (delay_ms, cost_per_step) in [(2, 10), (2, 100), (44, 10), (44, 100), (200, 50)] {
+        let mut model = Model::new(delay_ms, cost_per_step);
+        let summary = model.run_load(WorkClass::Write, 20, 4);
+        let is_expected = summary.busy_percent >= 95 && summary.mean_latency_ms < 60 + 3 * delay_ms;
+        assert!(is_expected, "delay_ms={delay_ms}, cost_per_step={cost_per_step}: {summary:?}");
+        model.run_load(WorkClass::Write, 0, 1);
+        assert_eq!(model.controller.sent.0, Grant::default());
+    }
+}
+
+#[test]
+fn keep_latency_of_others_beside_dominant_tenant_or_bulk_load() {
+    for (class, tenant_count, cost) in [(WorkClass::Write, 1, 4), (WorkClass::BulkWrite, 24, 256)] {
+        let summary = Model::new(2, 100).run_load(class, tenant_count, cost);
+        assert!(
+            summary.busy_percent >= 90 && summary.mean_latency_ms <= 12,
+            "{class:?}: {summary:?}"
+        );
+    }
+}
