@@ -10,11 +10,10 @@ const PROTO_DIRECTORY: &str = "../../proto";
 
 /// The fields that JSON must have, by message. Any other field defaults as in protobuf.
 const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
-    ("Write", &["table", "key", "value"]),
-    ("WriteBatch", &["table", "keys", "values", "diffs"]),
+    ("WriteBatch", &["table", "keys"]),
     ("Shard", &["index", "count"]),
     ("Target", &["collection"]),
-    ("Precondition", &["table", "read_timestamp"]),
+    ("Precondition", &["table"]),
     ("MetadataVersion", &["collection", "version"]),
     ("GetOutcomeRequest", &["idempotency_key"]),
     ("ExtendReservationRequest", &["reservation", "duration_ms"]),
@@ -22,6 +21,17 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("RenewHoldRequest", &["hold"]),
     ("ReleaseHoldRequest", &["hold"]),
     ("SetMetadataRequest", &["name", "metadata"]),
+    ("OpenLeaseRequest", &["name"]),
+    ("RenewLeaseRequest", &["lease"]),
+    ("CloseLeaseRequest", &["lease"]),
+    ("CampaignRequest", &["lease", "role"]),
+    ("AddHoldsRequest", &["lease", "sinces"]),
+    ("DowngradeHoldsRequest", &["lease", "sinces"]),
+    ("RemoveHoldsRequest", &["lease", "collections"]),
+    ("OpenWriterRequest", &["lease", "source"]),
+    ("CloseWriterRequest", &["lease", "source_id", "generation"]),
+    ("AppendRequest", &["lease", "source_id", "generation", "expected_upper", "new_upper"]),
+    ("UpdateBatch", &["timestamp", "keys"]),
 ];
 
 /// The optional fields for which `null` is refused, since their absence changes what is read,
@@ -36,6 +46,10 @@ const NON_NULL_FIELDS: &[&str] = &[
     "from_timestamp",
     "updates_after",
     "retention_ms",
+    "value",
+    "lease",
+    "expected_generation",
+    "readable_from",
 ];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.
@@ -44,7 +58,9 @@ const NON_EMPTY_FIELD: &str = "jovial.v1.CommitRequest.idempotency_key";
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");
     let mut compiler = protox::Compiler::new([PROTO_DIRECTORY])?;
-    compiler.include_source_info(true).open_file("jovial/v1/session.proto")?;
+    compiler
+        .include_source_info(true)
+        .open_files(["jovial/v1/session.proto", "jovial/v1/control.proto"])?;
     let descriptors = compiler.file_descriptor_set();
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
@@ -56,7 +72,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         .btree_map(".")
         .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
         .enum_attribute(".", r#"#[serde(rename_all = "snake_case")]"#)
-        .message_attribute(".", "#[serde(deny_unknown_fields)]");
+        .message_attribute(".", "#[serde(deny_unknown_fields)]")
+        .message_attribute(
+            ".jovial.v1.Write",
+            r#"#[serde(try_from = "crate::json::WriteFields")]"#,
+        );
     for message in compiler.descriptor_pool().all_messages() {
         for field in message.fields() {
             let attribute = format!("#[serde({})]", list_serde_options(&field).join(", "));
@@ -85,6 +105,8 @@ fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
     let options = [
         (!is_required).then(|| "default".to_owned()),
         is_non_null.then(|| r#"skip_serializing_if = "Option::is_none""#.to_owned()),
+        (field.name() == "op" && field.kind().as_enum().is_some())
+            .then(|| r#"skip_serializing_if = "crate::json::is_zero""#.to_owned()),
         is_non_empty.then(|| r#"skip_serializing_if = "String::is_empty""#.to_owned()),
         field
             .is_map()

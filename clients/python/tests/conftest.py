@@ -14,6 +14,7 @@ import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -31,6 +32,11 @@ class Cluster:
     directory: Path
     store: list[str]
     sessions: list[str]
+
+    def run_command(self, *arguments: object) -> list[Any]:
+        """Runs `jovial ARGUMENTS` against the store, and returns its JSON lines."""
+        command = [str(BINARY), *map(str, arguments), "--json", "--store", ",".join(self.store)]
+        return [json.loads(line) for line in subprocess.check_output(command).splitlines()]
 
     def signal_session(self, index: int, signal_number: signal.Signals) -> None:
         self.signal_process(self.sessions[index], signal_number)
@@ -100,6 +106,13 @@ def cluster() -> Iterator[Cluster]:
 def client(cluster: Cluster) -> Iterator[jovial.Client]:
     with jovial.Client(cluster.sessions) as client:
         yield client
+
+
+@pytest.fixture
+def source(client: jovial.Client, table: str) -> str:
+    """An empty source in the tenant of `table`, which keeps its history for the test."""
+    client.create_collections(f"{table}-source", kind="source", retention_ms=600_000)
+    return f"{table}-source"
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ def mask_identifiers(text: str) -> list[str]:
     return re.sub(r'\d{16}|(?<="hold":)\d+', "N", text).splitlines()
 
 
-@pytest.mark.parametrize("page", ["session-api.md", "views.md"])
+@pytest.mark.parametrize("page", ["control-api.md", "session-api.md", "views.md"])
 def test_shell_examples_print_documented_output(cluster: Cluster, page: str) -> None:
     blocks = re.findall(r"```console\n(.*?)```", read_page(page, cluster), re.DOTALL)
     lines = "".join(blocks).splitlines()
@@ -38,8 +38,9 @@ def test_shell_examples_print_documented_output(cluster: Cluster, page: str) -> 
     assert mask_identifiers(output) == mask_identifiers(expected)
 
 
-def test_python_examples_print_documented_output(cluster: Cluster) -> None:
-    test = doctest.DocTestParser().get_doctest(read_page("python.md", cluster), {}, "", None, 0)
+@pytest.mark.parametrize("page", ["control-api.md", "python.md"])
+def test_python_examples_print_documented_output(cluster: Cluster, page: str) -> None:
+    test = doctest.DocTestParser().get_doctest(read_page(page, cluster), {}, "", None, 0)
     results = doctest.DocTestRunner().run(test)
     assert results.attempted > 0
     assert results.failed == 0
@@ -55,11 +56,12 @@ def test_example_runs_from_wheel_outside_checkout(cluster: Cluster, tmp_path: Pa
     assert output == b"before: alice 100\nbefore: bob 100\nafter: alice 70\nafter: bob 130\n"
 
 
-def test_generated_messages_match_proto(tmp_path: Path) -> None:
+@pytest.mark.parametrize("name", ["control", "session"])
+def test_generated_messages_match_proto(tmp_path: Path, name: str) -> None:
     command = [sys.executable, "-m", "grpc_tools.protoc", f"--proto_path={REPOSITORY}/proto"]
-    subprocess.check_call([*command, f"--python_out={tmp_path}", "jovial/v1/session.proto"])
+    subprocess.check_call([*command, f"--python_out={tmp_path}", f"jovial/v1/{name}.proto"])
     generated, committed = (
-        re.findall(r"AddSerializedFile.*", (root / "jovial/v1/session_pb2.py").read_text())
+        re.findall(r"AddSerializedFile.*", (root / f"jovial/v1/{name}_pb2.py").read_text())
         for root in (tmp_path, PACKAGE_DIRECTORY / "src")
     )
     assert generated

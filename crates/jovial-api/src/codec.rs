@@ -14,7 +14,8 @@ use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 
 use crate::{
-    CommitStreamRequest, ListCollectionsResponse, ListViewsResponse, ListenResponse, ReadResponse,
+    AppendStreamRequest, CommitStreamRequest, ListCollectionsResponse, ListViewsResponse,
+    ListenResponse, ReadResponse, WatchCatalogResponse,
 };
 
 /// The most top-level fields and list entries of a request. The rows of a `WriteBatch` do not count.
@@ -67,11 +68,13 @@ fn check_entry_count<U: 'static>(message: &[u8]) -> Result<(), Status> {
         TypeId::of::<ListenResponse>(),
         TypeId::of::<ListCollectionsResponse>(),
         TypeId::of::<ListViewsResponse>(),
+        TypeId::of::<WatchCatalogResponse>(),
     ];
     if message.len() <= MAX_ENTRY_COUNT || unbounded_types.contains(&TypeId::of::<U>()) {
         return Ok(());
     }
-    match count_entries(message, TypeId::of::<U>() == TypeId::of::<CommitStreamRequest>()) {
+    let wrapper_types = [TypeId::of::<CommitStreamRequest>(), TypeId::of::<AppendStreamRequest>()];
+    match count_entries(message, wrapper_types.contains(&TypeId::of::<U>())) {
         Ok(..=MAX_ENTRY_COUNT) => Ok(()),
         Ok(entry_count) => Err(Status::out_of_range(format!(
             "the message is too large: entry_count={entry_count}, limit={MAX_ENTRY_COUNT}"

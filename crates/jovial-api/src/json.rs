@@ -12,6 +12,8 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::{Operation, Write};
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Binary {
@@ -21,6 +23,47 @@ struct Binary {
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 struct Text(#[serde(with = "text")] Bytes);
+
+/// A [`Write`] as JSON has it, in which the operation decides which fields must be present.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteFields {
+    table: String,
+    #[serde(default, with = "non_null")]
+    op: Option<Operation>,
+    #[serde(default, with = "non_null_text")]
+    key: Option<Bytes>,
+    #[serde(default, with = "non_null_text")]
+    value: Option<Bytes>,
+    #[serde(default, with = "non_null")]
+    diff: Option<i64>,
+}
+
+impl TryFrom<WriteFields> for Write {
+    type Error = String;
+
+    fn try_from(WriteFields { table, op, key, value, diff }: WriteFields) -> Result<Self, String> {
+        let op = op.unwrap_or(Operation::Write);
+        let [takes_key, takes_value, _] = op.list_taken_fields();
+        for (field, is_present, is_taken) in
+            [("key", key.is_some(), takes_key), ("value", value.is_some(), takes_value)]
+        {
+            match (is_present, is_taken) {
+                (false, true) => return Err(format!("missing field `{field}`")),
+                (true, false) => {
+                    return Err(format!("the operation takes no `{field}`: op={op:?}"));
+                }
+                _ => {}
+            }
+        }
+        let (key, value) = (key.unwrap_or_default(), value.unwrap_or_default());
+        Ok(Self { table, key, value, diff, op: op.into() })
+    }
+}
+
+pub fn is_zero(number: &i32) -> bool {
+    *number == 0
+}
 
 struct TextVisitor;
 

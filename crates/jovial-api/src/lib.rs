@@ -18,3 +18,15 @@ pub const ERROR_KIND_TRAILER: &str = "jovial-error-kind";
 
 /// The trailer of a failed call that has the milliseconds to wait before a retry.
 pub const RETRY_AFTER_TRAILER: &str = "jovial-retry-after-ms";
+
+impl Operation {
+    /// Returns whether the operation takes a key, a value and a diff.
+    pub fn list_taken_fields(self) -> [bool; 3] {
+        match self {
+            Self::Write => [true, true, true],
+            Self::Upsert => [true, true, false],
+            Self::Delete => [true, false, false],
+            Self::Truncate => [false, false, false],
+        }
+    }
+}

@@ -221,11 +221,10 @@ impl Caller {
             request.preconditions.push(api::Precondition {
                 table: table.clone(),
                 key: Some(key.clone()),
-                range: None,
                 read_timestamp: page.timestamp,
-                history_version: None,
+                ..Default::default()
             });
-            let retraction = api::Write { table, key, value, diff: Some(-1) };
+            let retraction = api::Write { table, key, value, diff: Some(-1), ..Default::default() };
             let value = balance.to_string().into();
             request
                 .writes

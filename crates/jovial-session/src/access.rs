@@ -1,7 +1,7 @@
 //! Which tenants a caller may use. The session's own credential serves every tenant, so every name
 //! in a request passes through here.
 
-use jovial_client::{Error, ErrorKind, Result, split_collection_name};
+use jovial_client::{Error, ErrorKind, Result, split_collection_name, validate_name};
 use jovial_net::{Principal, Role};
 use jovial_reconciler::SYSTEM_TENANT;
 
@@ -64,6 +64,33 @@ impl Caller {
             return self.get_own_tenant();
         }
         self.authorize_tenant(tenant).map(|()| Some(tenant))
+    }
+
+    /// Returns what the roles and the clusters of a tenant's credential start with.
+    pub fn get_tenant_prefix(&self) -> Option<String> {
+        self.tenant().map(|tenant| format!("tenant/{tenant}/"))
+    }
+
+    /// Authorizes a lease or a membership watch, in `cluster` if there is one.
+    pub fn authorize_cluster(&self, cluster: Option<&str>) -> Result<()> {
+        match cluster.zip(self.get_tenant_prefix()) {
+            Some((cluster, prefix)) if !cluster.starts_with(&prefix) => {
+                Err(self.deny(&format!("a cluster that does not start with {prefix:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The roles of the product's own processes, such as `controller/c1`, are open to no caller.
+    pub fn authorize_election(&self, role: &str) -> Result<()> {
+        validate_name("role", role)?;
+        match role.split_once('/').map(|(scope, name)| (scope, name.split_once('/'))) {
+            Some(("tenant", Some((tenant, _)))) => self.authorize_tenant(tenant),
+            Some(("service", _)) if self.get_own_tenant()?.is_none() => Ok(()),
+            _ => Err(self.deny(&format!(
+                "the role {role:?}: a role is tenant/TENANT/NAME, or service/NAME for a caller of all tenants"
+            ))),
+        }
     }
 
     pub fn deny(&self, subject: &str) -> Error {

@@ -24,6 +24,13 @@ const QUERY_CALLS: &[&str] = &[
     "list_collections",
     "describe_collection",
     "list_views",
+    "open_lease",
+    "renew_lease",
+    "campaign",
+    "watch_membership",
+    "watch_catalog",
+    "watch_frontiers",
+    "add_holds",
 ];
 
 pub async fn enforce_deadline(request: Request, next: Next) -> Response {

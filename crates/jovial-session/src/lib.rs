@@ -1,7 +1,7 @@
 //! The front end that serves thin clients over gRPC, and over HTTP with JSON, on one port.
 //!
-//! A session keeps nothing durable, so any session serves any tenant. Its only state is its lease
-//! and the holds, reservations and staged chunks under it, all of which end when the caller falls
+//! A session keeps nothing durable, so any session serves any tenant. Its only state is its lease,
+//! those of its callers, and the handles and staged chunks under them, all of which end when the caller falls
 //! silent or the session dies. `calls` has each call once, on the messages of `jovial-api`, and
 //! `transport` adapts them to the two protocols.
 
@@ -58,6 +58,7 @@ pub async fn run_session(
     let drained = CancellationToken::new();
     let serve = async {
         transport::serve_connections(listener, Arc::clone(&session)).await;
+        session.close_caller_leases().await;
         drained.cancel();
         Ok(())
     };

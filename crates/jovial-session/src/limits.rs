@@ -29,7 +29,7 @@ pub const MAX_UNSENT_RESPONSE_BYTES: usize = 128 << 20;
 pub const PAGE_BYTES: usize = 256 << 10;
 /// Further connections wait in the listen backlog. A low descriptor limit lowers it.
 pub const MAX_CONNECTIONS: usize = 4096;
-/// The most listens, and reads of several pages, in progress.
+/// The most listens, watches and reads of several pages in progress.
 pub const MAX_STREAMS: usize = 1024;
 /// A listen counts as one stream for each this many partitions, since it buffers pages of each.
 pub const PARTITIONS_PER_STREAM: usize = 3;
@@ -41,11 +41,13 @@ pub const MAX_RUNNING_LISTINGS: usize = 2;
 pub const MAX_RUNNING_VIEW_CALLS: usize = 8;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
+/// The most leases, leaderships and waiting campaigns of callers.
+pub const MAX_LEASES: usize = 4096;
 /// One tenant's credentials can take this fraction of each capacity.
 pub const TENANT_SHARE_DIVISOR: usize = 4;
 /// The most targets of a read or a listen, and the most collections of a hold.
 pub const MAX_TARGETS: usize = 4096;
-/// The most collections that one call creates or drops.
+/// The most collections that one call creates, drops, watches or holds under a lease.
 pub const MAX_CHANGED_COLLECTIONS: usize = 200_000;
 
 /// A hold that is not renewed, or a stream that is not read, is released after this long.

@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::transport::CALL_NAMES;
+use crate::transport::iter_call_names;
 
 pub(crate) const OK_OUTCOME: &str = "ok";
 pub(crate) const CANCELLED_OUTCOME: &str = "cancelled";
@@ -59,7 +59,7 @@ pub fn register_session_metrics(registry: &mut Registry) {
     // Prometheus takes the first sample of a series as its baseline, so each must start at 0.
     let outcomes = [OK_OUTCOME, CANCELLED_OUTCOME].into_iter();
     let outcomes = Vec::from_iter(outcomes.chain(ERROR_KINDS.map(ErrorKind::as_str)));
-    for &call in CALL_NAMES {
+    for call in iter_call_names() {
         drop(METRICS.call_seconds.get_or_create(&[("call", call)]));
         for &outcome in &outcomes {
             drop(METRICS.calls.get_or_create(&[("call", call), ("outcome", outcome)]));

@@ -9,7 +9,6 @@ use tokio::time::Instant;
 
 use crate::access::Caller;
 use crate::budget::{Budget, Permit};
-use crate::limits::MAX_HANDLES;
 
 struct Entry<T> {
     owner: Caller,
@@ -26,21 +25,44 @@ pub struct Registry<T> {
 }
 
 impl<T> Registry<T> {
-    pub fn new(limit_name: &'static str, timeout: Duration) -> Self {
-        Self { budget: Budget::new(limit_name, MAX_HANDLES), timeout, entries: Mutex::default() }
+    pub fn new(limit_name: &'static str, limit: usize, timeout: Duration) -> Self {
+        Self { budget: Budget::new(limit_name, limit), timeout, entries: Mutex::default() }
+    }
+
+    /// Takes the capacity for a handle, before the request that makes it.
+    pub fn reserve_handle(&self, owner: &Caller) -> Result<Permit> {
+        self.budget.take_units(owner, 1)
+    }
+
+    pub fn insert_handle(&self, owner: &Caller, handle: T) -> Result<u64> {
+        Ok(self.insert_reserved(owner, self.reserve_handle(owner)?, self.timeout, handle))
     }
 
     /// Returns the handle's identifier. It is random, so that another session does not mistake it
     /// for its own, and below 2^53, so that every JSON parser keeps it exact.
-    pub fn insert_handle(&self, owner: &Caller, handle: T) -> Result<u64> {
-        let _permit = self.budget.take_units(owner, 1)?;
+    pub fn insert_reserved(
+        &self,
+        owner: &Caller,
+        _permit: Permit,
+        timeout: Duration,
+        handle: T,
+    ) -> u64 {
         let mut entries = self.entries.lock();
         let id = std::iter::repeat_with(|| rand::random_range(1..1 << 53))
             .find(|id| !entries.contains_key(id))
             .expect("the iterator is infinite");
-        let deadline = Instant::now() + self.timeout;
+        let deadline = Instant::now() + timeout;
         entries.insert(id, Entry { owner: owner.clone(), deadline, handle, _permit });
-        Ok(id)
+        id
+    }
+
+    /// Returns the handle if `owner` has it, and does not renew it.
+    pub fn get_handle(&self, owner: &Caller, id: u64) -> Option<T>
+    where
+        T: Clone,
+    {
+        let entries = self.entries.lock();
+        entries.get(&id).filter(|entry| entry.owner == *owner).map(|entry| entry.handle.clone())
     }
 
     /// Returns the handle if `owner` has it.
@@ -75,6 +97,10 @@ impl<T> Registry<T> {
         entries.remove(&id).map(|entry| entry.handle)
     }
 
+    pub fn remove_all(&self) -> Vec<T> {
+        self.entries.lock().drain().map(|(_, entry)| entry.handle).collect()
+    }
+
     /// Drops the handles that have expired at `now`, and those for which `is_valid` is false.
     pub fn remove_expired(&self, now: Instant, is_valid: impl Fn(&T) -> bool) {
         self.entries.lock().retain(|_, entry| now < entry.deadline && is_valid(&entry.handle));
@@ -87,12 +113,13 @@ mod tests {
     use jovial_net::Principal;
 
     use super::*;
+    use crate::limits::MAX_HANDLES;
 
     const TIMEOUT: Duration = Duration::from_secs(1000);
 
     #[test]
     fn hide_handle_from_other_caller() {
-        let registry = Registry::new("max_holds", TIMEOUT);
+        let registry = Registry::new("max_holds", MAX_HANDLES, TIMEOUT);
         let owner = Caller(Principal::local());
         let other = Caller(Principal { name: "other".into(), ..Principal::local() });
         let id = registry.insert_handle(&owner, "hold").unwrap();
@@ -103,7 +130,8 @@ mod tests {
 
     #[test]
     fn refuse_handles_until_others_expire() {
-        let (registry, owner) = (Registry::new("max_holds", TIMEOUT), Caller(Principal::local()));
+        let (registry, owner) =
+            (Registry::new("max_holds", MAX_HANDLES, TIMEOUT), Caller(Principal::local()));
         for _ in 0..MAX_HANDLES {
             registry.insert_handle(&owner, ()).unwrap();
         }

@@ -15,10 +15,11 @@ use tokio_util::task::TaskTracker;
 
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
+use crate::calls::CallerLease;
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS,
-    MAX_RUNNING_VIEW_CALLS, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES,
-    MAX_WRITE_STATE_BYTES,
+    CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_READ_STATE_BYTES,
+    MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS, MAX_SCAN_BYTES, MAX_STREAMS,
+    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
@@ -45,11 +46,12 @@ pub struct Session {
     pub shutdown: CancellationToken,
     pub holds: Arc<Registry<Arc<CallerHold>>>,
     pub reservations: Registry<Reservation>,
+    pub leases: Registry<Arc<CallerLease>>,
     pub streams: Budget,
     pub listings: Budget,
     pub listing_slots: Budget,
     pub view_slots: Budget,
-    pub read_state: Budget,
+    pub read_state: Arc<Budget>,
     pub write_state: Budget,
     pub scan_pages: Budget,
     pub connection_backlog: Backlog,
@@ -68,13 +70,14 @@ impl Session {
             client,
             options,
             shutdown,
-            holds: Arc::new(Registry::new("max_holds", CALLER_TIMEOUT)),
-            reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
+            holds: Arc::new(Registry::new("max_holds", MAX_HANDLES, CALLER_TIMEOUT)),
+            reservations: Registry::new("max_reservations", MAX_HANDLES, RESERVATION_TIMEOUT),
+            leases: Registry::new("max_leases", MAX_LEASES, CALLER_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
             listings: Budget::new("max_listings", MAX_LISTINGS),
             listing_slots: Budget::new("max_running_listings", MAX_RUNNING_LISTINGS),
             view_slots: Budget::new("max_running_view_calls", MAX_RUNNING_VIEW_CALLS),
-            read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES),
+            read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES).into(),
             write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),
             connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
@@ -97,6 +100,7 @@ impl Session {
     async fn expire_handles(&self) -> Infallible {
         loop {
             self.holds.remove_expired(Instant::now(), |hold| !has_ended(&hold.lease));
+            self.leases.remove_expired(Instant::now(), |entry| !has_ended(&entry.lease));
             self.reservations.remove_expired(Instant::now(), |_| true);
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }
@@ -118,7 +122,7 @@ impl Session {
     }
 }
 
-fn has_ended(lease: &Lease) -> bool {
+pub fn has_ended(lease: &Lease) -> bool {
     matches!(lease.state(), LeaseState::Fenced | LeaseState::Closed)
 }
 
@@ -137,7 +141,7 @@ pub fn describe_lease_state(state: LeaseState) -> Error {
     Error::new(ErrorKind::Unavailable, message)
 }
 
-/// A caller has no lease of its own. To it, the end of the session's lease is a reason to retry.
+/// To a caller, the end of the session's lease is a reason to retry.
 pub fn translate_fenced(error: Error) -> Error {
     match error.kind {
         ErrorKind::Fenced => Error { kind: ErrorKind::Unavailable, ..error },

@@ -25,7 +25,8 @@ async fn start_store() -> (Fleet, Collection) {
 
 fn create_commit(key: &str, value_bytes: usize) -> api::CommitRequest {
     let (table, value) = ("t/table".into(), vec![0; value_bytes].into());
-    let writes = vec![api::Write { table, key: key.to_owned().into(), value, diff: None }];
+    let writes =
+        vec![api::Write { table, key: key.to_owned().into(), value, ..Default::default() }];
     api::CommitRequest { writes, idempotency_key: format!("t/{key}"), ..Default::default() }
 }
 

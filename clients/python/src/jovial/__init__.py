@@ -15,6 +15,7 @@ from jovial._errors import (
     UnavailableError,
 )
 from jovial._hold import Hold
+from jovial._lease import Leadership, Lease
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -28,10 +29,13 @@ from jovial._types import (
     Update,
     View,
 )
+from jovial._watches import CatalogChange, Frontier, Leader, Member, Membership
+from jovial._writer import Writer
 
 __all__ = [
     "AlreadyExistsError",
     "Batch",
+    "CatalogChange",
     "Client",
     "Collection",
     "CollectionDescription",
@@ -40,10 +44,16 @@ __all__ = [
     "ConflictError",
     "DeniedError",
     "FencedError",
+    "Frontier",
     "Hold",
     "IndeterminateError",
     "InvalidError",
     "JovialError",
+    "Leader",
+    "Leadership",
+    "Lease",
+    "Member",
+    "Membership",
     "NotFoundError",
     "OverloadedError",
     "Position",
@@ -54,4 +64,5 @@ __all__ = [
     "UnavailableError",
     "Update",
     "View",
+    "Writer",
 ]

@@ -1,6 +1,7 @@
 """The client."""
 
 import contextlib
+import copy
 import functools
 import itertools
 import os
@@ -9,10 +10,11 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
-from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
-from jovial._decoding import decode_rows, decode_updates
+from jovial._connection import TRANSIENT_ERRORS, Connection, Route
+from jovial._decoding import decode_kind, decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError, JovialError
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_request
+from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
 from jovial._snapshot_cache import SnapshotCache
 from jovial._transaction import Transaction
@@ -36,6 +38,15 @@ from jovial._types import (
     get_history_versions,
     require_arguments,
 )
+from jovial._watches import (
+    CatalogChange,
+    Frontier,
+    Membership,
+    watch_catalog,
+    watch_frontiers,
+    watch_membership,
+)
+from jovial.v1 import control_pb2 as control
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T")
@@ -71,6 +82,7 @@ class Client:
             None if tls_directory is None else Path(tls_directory),
             timeout,
         )
+        self._route: Route = self._connection
 
     def __enter__(self) -> Self:
         return self
@@ -83,7 +95,7 @@ class Client:
 
     def transaction(self, idempotency_key: str | None = None) -> Transaction:
         """Begins a transaction. At most one commits with `idempotency_key`, `TENANT/KEY`."""
-        return Transaction(self._connection, idempotency_key)
+        return Transaction(self._route, idempotency_key)
 
     def get_outcome(self, idempotency_key: str) -> CommitTimestamp | None:
         """Returns the key's commit timestamp, or None if it has not committed and never will.
@@ -110,6 +122,7 @@ class Client:
         deadline = time.monotonic() + self._connection.timeout
         targets = list(targets)
         request = _create_read_request(targets, None, "latest")
+        request.MergeFrom(api.ReadRequest(lease=self._route.lease_handle))
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
         cache = SnapshotCache(len(targets))
         is_held, plan_secs = False, 0.0
@@ -130,7 +143,7 @@ class Client:
                     stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
                 with (
                     self._extend_turn(pages[0].reservation, plan_secs),
-                    Transaction(self._connection, None, pages[0].reservation) as transaction,
+                    Transaction(self._route, None, pages[0].reservation) as transaction,
                 ):
                     plan_started_at = time.monotonic()
                     for target in targets:
@@ -190,7 +203,7 @@ class Client:
             nonlocal checked_row_count
             return checked_row_count != (checked_row_count := row_count)
 
-        with self._open_stream(request, api.ReadResponse) as (session, pages):
+        with self._connection.open_stream(request, api.ReadResponse) as (session, pages):
             # The channel's buffers hide a slow caller's progress. A hold keeps its read open.
             first = next(pages)
             names = {target.collection for target in request.targets}
@@ -241,7 +254,7 @@ class Client:
         while True:
             updates: list[Update] = []
             with (
-                self._open_stream(request, api.ListenResponse) as (_, responses),
+                self._connection.open_stream(request, api.ListenResponse) as (_, responses),
                 contextlib.suppress(*TRANSIENT_ERRORS),
             ):
                 for response in responses:
@@ -263,6 +276,38 @@ class Client:
         request.MergeFrom(api.AcquireHoldRequest(freshness=f"FRESHNESS_{freshness.upper()}"))
         return Hold(self._connection, request)
 
+    def open_lease(
+        self,
+        name: str,
+        *,
+        cluster: str | None = None,
+        address: str | None = None,
+        duration_ms: int | None = None,
+    ) -> Lease:
+        """Opens a lease, which membership watches see. `duration_ms` is 500 to 10,000."""
+        request = control.OpenLeaseRequest(
+            name=name, cluster=cluster, address=address, duration_ms=duration_ms
+        )
+        session, grant = self._connection.query(request, control.OpenLeaseResponse)
+        return Lease(self, LeaseRoute(self._connection, session, grant))
+
+    def watch_membership(self, cluster: str | None = None) -> Generator[Membership, None, None]:
+        """Yields the members of `cluster`, or all, and the leaders: at once and after changes."""
+        return watch_membership(self._connection, cluster)
+
+    def watch_catalog(self, tenant: str = "") -> Generator[CatalogChange, None, None]:
+        """Yields the collections of `tenant`, or all visible ones, as created, and then changes."""
+        return watch_catalog(self._connection, tenant)
+
+    def watch_frontiers(
+        self, *collections: str, interval_ms: int | None = None
+    ) -> Generator[dict[str, Frontier], None, None]:
+        """Yields the frontiers of `collections`, and then those that have risen.
+
+        Raises `NotFoundError` once one of them is dropped.
+        """
+        return watch_frontiers(self._connection, collections, interval_ms)
+
     def create_collections(
         self, *names: str, kind: Kind = "table", retention_ms: int | None = None
     ) -> None:
@@ -280,14 +325,14 @@ class Client:
         """Lists the collections of `tenant`, or of every tenant that the credential may see."""
         request = api.ListCollectionsRequest(tenant=tenant)
         _, response = self._connection.query(request, api.ListCollectionsResponse)
-        return [Collection(entry.name, _decode_kind(entry.kind)) for entry in response.collections]
+        return [Collection(entry.name, decode_kind(entry.kind)) for entry in response.collections]
 
     def describe_collection(self, name: str) -> CollectionDescription:
         request = api.DescribeCollectionRequest(name=name)
         _, response = self._connection.query(request, api.DescribeCollectionResponse)
         return CollectionDescription(
             name=response.name,
-            kind=_decode_kind(response.kind),
+            kind=decode_kind(response.kind),
             since=response.since,
             upper=response.upper,
             retention_ms=response.retention_ms,
@@ -300,9 +345,12 @@ class Client:
         """Returns the new version. Raises `ConflictError` if `expected_version` is not current."""
         require_arguments(metadata=metadata, expected_version=expected_version)
         request = api.SetMetadataRequest(
-            name=name, metadata=encode_data(metadata), expected_version=expected_version
+            name=name,
+            metadata=encode_data(metadata),
+            expected_version=expected_version,
+            lease=self._route.lease_handle,
         )
-        return self._connection.mutate(request, api.SetMetadataResponse).metadata_version
+        return self._route.mutate(request, api.SetMetadataResponse).metadata_version
 
     def create_view(
         self,
@@ -333,7 +381,7 @@ class Client:
         if not (reservation and MIN_EXTENDED_PLAN_SECS <= plan_secs < MAX_EXTENDED_PLAN_SECS):
             yield
             return
-        query, timeout = self._connection.query, RESERVATION_CALL_TIMEOUT_SECS
+        query, timeout = self._route.query, RESERVATION_CALL_TIMEOUT_SECS
         duration_ms = TURN_TIMEOUT_MS + int(EXTENSION_FACTOR * plan_secs * 1000)
         extension = api.ExtendReservationRequest(reservation=reservation, duration_ms=duration_ms)
         try:
@@ -362,26 +410,13 @@ class Client:
         return self._read_pages(request)
 
     def _read_pages(self, request: api.ReadRequest) -> list[api.ReadResponse]:
-        return self._connection.retry(
-            lambda session, _: list(session.stream(request, api.ReadResponse))
-        )
+        return self._route.retry(lambda session, _: list(session.stream(request, api.ReadResponse)))
 
-    @contextlib.contextmanager
-    def _open_stream(
-        self, request: api.ReadRequest | api.ListenRequest, response_type: type[Response]
-    ) -> Iterator[tuple[Session, Iterator[Response]]]:
-        """Retries until the first response arrives. Cancels the call when the block ends."""
-
-        def receive_first(
-            session: Session, _: float
-        ) -> tuple[Session, Response, Generator[Response, None, None]]:
-            is_resumable = isinstance(request, api.ListenRequest)
-            responses = session.stream(request, response_type, is_resumable=is_resumable)
-            return session, next(responses), responses
-
-        session, first, responses = self._connection.retry(receive_first)
-        with contextlib.closing(responses):
-            yield session, itertools.chain([first], responses)
+    def _bind_route(self, route: Route) -> "Client":
+        """Returns a client whose transactions and changes of metadata use `route`."""
+        client = copy.copy(self)
+        client._route = route
+        return client
 
 
 def _create_read_request(
@@ -398,7 +433,3 @@ def _create_read_request(
         history_version=history_version,
         history_versions=get_history_versions(timestamp),
     )
-
-
-def _decode_kind(kind: api.CollectionKind) -> Kind:
-    return "source" if kind == api.COLLECTION_KIND_SOURCE else "table"

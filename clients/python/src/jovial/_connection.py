@@ -1,5 +1,6 @@
 """Channels to sessions, failover between them, and the translation of gRPC errors."""
 
+import abc
 import contextlib
 import itertools
 import math
@@ -28,6 +29,7 @@ from jovial._errors import (
     UnavailableError,
 )
 from jovial._monitor import Call, CallMonitor, start_thread
+from jovial.v1 import control_pb2 as control
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T")
@@ -44,8 +46,16 @@ MAX_CONNECT_TIMEOUT_SECS = 5
 MAX_TIMEOUT_SECS = 10**9
 """A call hangs if its deadline overflows the 64 bits of nanoseconds in which gRPC keeps it."""
 
-SERVICE_NAME = api.DESCRIPTOR.services_by_name["Session"].full_name
-COMMIT_STREAM_PATH = f"/{SERVICE_NAME}/CommitStream"
+PATHS_BY_CALL = {
+    method.name: f"/{service.full_name}/{method.name}"
+    for module in (api, control)
+    for service in module.DESCRIPTOR.services_by_name.values()
+    for method in service.methods
+}
+STUB_KINDS_BY_PATH = {
+    PATHS_BY_CALL["CommitStream"]: "stream_unary",
+    PATHS_BY_CALL["AppendStream"]: "stream_unary",
+}
 # Its request is encoded as `Empty` is, and its response as `Int32Value`.
 HEALTH_PATH = "/grpc.health.v1.Health/Check"
 HEALTH_SERVING = 1
@@ -188,9 +198,8 @@ class Session:
                 channel = self._channels[-1]
                 if path not in channel.methods:
                     # A response stream of one message is a unary call that can be cancelled.
-                    create_stub: Any = channel.transport.unary_stream
-                    if path == COMMIT_STREAM_PATH:
-                        create_stub = channel.transport.stream_unary
+                    stub_kind = STUB_KINDS_BY_PATH.get(path, "unary_stream")
+                    create_stub = getattr(channel.transport, stub_kind)
                     channel.methods[path] = create_stub(path, _serialize, response_type.FromString)
                 self._starting_channels.append(channel)
             # gRPC takes locks under which a finalizer may start a call, and so wait for `_lock`.
@@ -260,7 +269,7 @@ class Session:
         self,
         request: Message,
         response_type: type[Response],
-        timeout: float,
+        timeout: float | None,
         *,
         is_repeatable: bool = True,
     ) -> Response:
@@ -282,18 +291,27 @@ class Session:
         except IndeterminateError as error:
             raise assume_no_effect(error) from None
 
-    def start_commit_stream(
-        self, requests: Iterator[api.CommitStreamRequest]
-    ) -> "grpc.Future[api.CommitResponse]":
+    def start_request_stream(
+        self, call_name: str, requests: Iterator[Message], response_type: type[Response]
+    ) -> "grpc.Future[Response]":
         if sys.is_finalizing():
             raise InvalidError(
                 "a streamed transaction needs a thread, which interpreter shutdown prevents"
             )
         call = self._start_call(
-            COMMIT_STREAM_PATH, api.CommitResponse, lambda method: method.future(requests)
+            PATHS_BY_CALL[call_name], response_type, lambda method: method.future(requests)
         )
-        future: grpc.Future[api.CommitResponse] = call.rpc
+        future: grpc.Future[Response] = call.rpc
         return future
+
+    def wait_for_response(self, future: "grpc.Future[Response]") -> Response:
+        """Returns the result of `start_request_stream`."""
+        try:
+            return future.result()
+        except grpc.RpcError as error:
+            raise self.handle_failure(error) from None
+        except grpc.FutureCancelledError:
+            raise IndeterminateError("the channel to the session was closed") from None
 
     def is_serving(self, timeout: float) -> bool:
         """Returns whether the session answers within `timeout`, and has an active lease."""
@@ -310,7 +328,7 @@ def _has_listen_started(call: Call) -> bool:
 
 def _get_path(request: Message) -> str:
     """Returns the path of the call that takes `request`, which is named after it."""
-    return f"/{SERVICE_NAME}/{type(request).__name__.removesuffix('Request')}"
+    return PATHS_BY_CALL[type(request).__name__.removesuffix("Request")]
 
 
 def _serialize(request: Message) -> bytes:
@@ -322,7 +340,115 @@ def assume_no_effect(error: JovialError) -> JovialError:
     return UnavailableError(str(error)) if isinstance(error, IndeterminateError) else error
 
 
-class Connection:
+class Route(abc.ABC):
+    """Makes calls through the sessions that a subclass selects."""
+
+    timeout: float
+    lease_handle: int | None = None
+    """The lease under which the calls write."""
+
+    @abc.abstractmethod
+    def select_session(self) -> Session:
+        """Returns the session for the next attempt."""
+
+    @abc.abstractmethod
+    def get_outcome(
+        self, idempotency_key: str, attempt_id: str | None = None
+    ) -> api.GetOutcomeResponse:
+        """Asks any session."""
+
+    def _record_success(self) -> None:  # noqa: B027
+        """Is called after each attempt that succeeds."""
+
+    def retry(
+        self,
+        attempt: Callable[[Session, float], T],
+        retried_errors: tuple[type[JovialError], ...] = TRANSIENT_ERRORS,
+        timeout: float | None = None,
+    ) -> T:
+        """Calls `attempt(session, remaining_secs)` until it succeeds or the timeout passes."""
+        deadline = time.monotonic() + (timeout or self.timeout)
+        max_delay = MIN_RETRY_DELAY_SECS
+        while True:
+            try:
+                result = attempt(self.select_session(), deadline - time.monotonic())
+                self._record_success()
+                return result
+            except TRANSIENT_ERRORS as error:
+                delay = (error.retry_after or 0) + random.uniform(0, max_delay)
+                if not isinstance(error, retried_errors) or time.monotonic() + delay >= deadline:
+                    raise
+            time.sleep(min(delay, MAX_RETRY_SLEEP_SECS))
+            max_delay = min(2 * max_delay, MAX_RETRY_DELAY_SECS)
+
+    def query(
+        self,
+        request: Message,
+        response_type: type[Response],
+        timeout: float | None = None,
+        required_session: Session | None = None,
+    ) -> tuple[Session, Response]:
+        """Makes a call that is safe to repeat. Also returns the session that answered."""
+
+        def call_session(session: Session, remaining_secs: float) -> tuple[Session, Response]:
+            session = required_session or session
+            return session, session.call(request, response_type, remaining_secs)
+
+        try:
+            return self.retry(call_session, timeout=timeout)
+        except JovialError as error:
+            raise assume_no_effect(error) from None
+
+    def find_live_session(self) -> Session:
+        """Returns a session that has just answered, for a call that cannot be repeated."""
+        return self.query(api.ReleaseHoldRequest(), api.ReleaseHoldResponse)[0]
+
+    def mutate(self, request: Message, response_type: type[Response]) -> Response:
+        """Makes a call that is repeated only when it certainly had no effect."""
+        self.find_live_session()
+        return self.retry(
+            lambda session, timeout: session.call(
+                request, response_type, timeout, is_repeatable=False
+            ),
+            (OverloadedError, UnavailableError),
+        )
+
+    def repeat_change(self, request: Message, response_type: type[Response]) -> Response:
+        """Makes a call that is safe to repeat, and whose failure may still have had an effect."""
+        may_have_effect = False
+
+        def call_session(session: Session, remaining_secs: float) -> Response:
+            nonlocal may_have_effect
+            try:
+                return session.call(request, response_type, remaining_secs)
+            except IndeterminateError:
+                may_have_effect = True
+                raise
+
+        try:
+            return self.retry(call_session)
+        except (OverloadedError, UnavailableError) as error:
+            raise IndeterminateError(str(error)) if may_have_effect else error from None
+
+    @contextlib.contextmanager
+    def open_stream(
+        self, request: Message, response_type: type[Response]
+    ) -> Iterator[tuple[Session, Iterator[Response]]]:
+        """Retries until the first response arrives. Cancels the call when the block ends."""
+
+        def receive_first(
+            session: Session, _: float
+        ) -> tuple[Session, Response, Generator[Response, None, None]]:
+            is_resumable = not isinstance(request, api.ReadRequest)
+            responses = session.stream(request, response_type, is_resumable=is_resumable)
+            return session, next(responses), responses
+
+        session, first, responses = self.retry(receive_first)
+        with contextlib.closing(responses):
+            yield session, itertools.chain([first], responses)
+
+
+class Connection(Route):
     """Uses one session until it fails, and then the next."""
 
     def __init__(self, addresses: Sequence[str], tls_directory: Path | None, timeout: float):
@@ -352,6 +478,12 @@ class Connection:
     def check_open(self) -> None:
         if self.is_closed:
             raise InvalidError("the client is closed")
+
+    def select_session(self) -> Session:
+        return self._sessions[self._index]
+
+    def _record_success(self) -> None:
+        self._probe_delay = self._min_probe_delay
 
     def leave_session(self, session: Session) -> None:
         """Has further calls use the next session, unless they have left `session` already."""
@@ -397,59 +529,6 @@ class Connection:
             start_thread(check_session, index)
         found = (results.get() for _ in indexes)
         return next((index for index in found if index is not None), None)
-
-    def retry(
-        self,
-        attempt: Callable[[Session, float], T],
-        retried_errors: tuple[type[JovialError], ...] = TRANSIENT_ERRORS,
-        timeout: float | None = None,
-    ) -> T:
-        """Calls `attempt(session, remaining_secs)` until it succeeds or the timeout passes."""
-        deadline = time.monotonic() + (timeout or self.timeout)
-        max_delay = MIN_RETRY_DELAY_SECS
-        while True:
-            try:
-                result = attempt(self._sessions[self._index], deadline - time.monotonic())
-                self._probe_delay = self._min_probe_delay
-                return result
-            except TRANSIENT_ERRORS as error:
-                delay = (error.retry_after or 0) + random.uniform(0, max_delay)
-                if not isinstance(error, retried_errors) or time.monotonic() + delay >= deadline:
-                    raise
-            time.sleep(min(delay, MAX_RETRY_SLEEP_SECS))
-            max_delay = min(2 * max_delay, MAX_RETRY_DELAY_SECS)
-
-    def query(
-        self,
-        request: Message,
-        response_type: type[Response],
-        timeout: float | None = None,
-        required_session: Session | None = None,
-    ) -> tuple[Session, Response]:
-        """Makes a call that is safe to repeat. Also returns the session that answered."""
-
-        def call_session(session: Session, remaining_secs: float) -> tuple[Session, Response]:
-            session = required_session or session
-            return session, session.call(request, response_type, remaining_secs)
-
-        try:
-            return self.retry(call_session, timeout=timeout)
-        except JovialError as error:
-            raise assume_no_effect(error) from None
-
-    def find_live_session(self) -> Session:
-        """Returns a session that has just answered, for a call that cannot be repeated."""
-        return self.query(api.ReleaseHoldRequest(), api.ReleaseHoldResponse)[0]
-
-    def mutate(self, request: Message, response_type: type[Response]) -> Response:
-        """Makes a call that is repeated only when it certainly had no effect."""
-        self.find_live_session()
-        return self.retry(
-            lambda session, timeout: session.call(
-                request, response_type, timeout, is_repeatable=False
-            ),
-            (OverloadedError, UnavailableError),
-        )
 
     def get_outcome(
         self, idempotency_key: str, attempt_id: str | None = None

@@ -5,7 +5,7 @@ from itertools import chain, repeat
 from typing import Any, TypeVar
 
 from jovial._errors import InvalidError
-from jovial._types import Row, Update
+from jovial._types import Kind, Row, Update
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T", Row, Update)
@@ -27,6 +27,10 @@ def decode_updates(response: api.ListenResponse) -> Iterator[Update]:
         _create_tuples(Update, batch, repeat(batch.timestamp), batch.diffs[:])
         for batch in response.batches
     )
+
+
+def decode_kind(kind: api.CollectionKind) -> Kind:
+    return "source" if kind == api.COLLECTION_KIND_SOURCE else "table"
 
 
 def _decode_page(page: api.ReadResponse) -> Iterator[Iterator[Row]]:

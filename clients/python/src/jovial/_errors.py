@@ -44,7 +44,7 @@ class ConflictError(JovialError):
 
 
 class FencedError(JovialError):
-    """The idempotency key was reported as not committed. Use a new one."""
+    """The lease, write handle or stream is superseded, or the idempotency key is aborted."""
 
     kind = "fenced"
 

@@ -7,22 +7,14 @@ from collections.abc import Callable, Iterator
 from types import TracebackType
 from typing import Self
 
-import grpc
-
-from jovial._connection import Connection, Session, assume_no_effect
+from jovial._connection import Route, Session, assume_no_effect
 from jovial._errors import IndeterminateError, InvalidError, JovialError
-from jovial._types import Data, Target, encode_target, get_history_versions, require_arguments
+from jovial._writes import Writes
 from jovial.v1 import session_pb2 as api
 
-PART_BYTES = 1 << 20
-"""A larger transaction is streamed to the session in parts of this size."""
-
-WRITE_OVERHEAD_BYTES = 24
 STREAM_POLL_INTERVAL_SECS = 0.1
 HEARTBEAT_INTERVAL_SECS = 10.0
 """Well below the 60 s after which a session ends a stream that sends nothing."""
-
-_Columns = tuple[list[bytes], list[bytes], list[int]]
 
 
 class _CommitStream:
@@ -31,7 +23,9 @@ class _CommitStream:
     def __init__(self, session: Session, count_unsent_bytes: Callable[[], int]) -> None:
         self._session = session
         self._requests: queue.Queue[api.CommitStreamRequest | None] = queue.Queue(maxsize=2)
-        self._future = session.start_commit_stream(self._generate_requests(count_unsent_bytes))
+        self._future = session.start_request_stream(
+            "CommitStream", self._generate_requests(count_unsent_bytes), api.CommitResponse
+        )
 
     def _generate_requests(
         self, count_unsent_bytes: Callable[[], int]
@@ -61,12 +55,7 @@ class _CommitStream:
         return False
 
     def wait_for_response(self) -> api.CommitResponse:
-        try:
-            return self._future.result()
-        except grpc.RpcError as error:
-            raise self._session.handle_failure(error) from None
-        except grpc.FutureCancelledError:
-            raise IndeterminateError("the channel to the session was closed") from None
+        return self._session.wait_for_response(self._future)
 
     def close(self) -> None:
         self._future.cancel()
@@ -75,13 +64,13 @@ class _CommitStream:
             self._requests.put_nowait(None)
 
 
-class Transaction:
+class Transaction(Writes):
     """Writes to several tables that commit atomically. For use by one thread.
 
     As a context manager, it commits when the block ends, and commits nothing if the block raises.
     """
 
-    def __init__(self, connection: Connection, idempotency_key: str | None, reservation: int = 0):
+    def __init__(self, route: Route, idempotency_key: str | None, reservation: int = 0):
         if idempotency_key is not None and not idempotency_key:
             raise InvalidError("idempotency_key must be TENANT/KEY or None, not empty")
         self.idempotency_key = idempotency_key
@@ -90,17 +79,14 @@ class Transaction:
         """Whether another transaction had committed with the key, so this one wrote nothing."""
         self.is_timestamp_inexact = False
         """Whether `timestamp` is only a time at which that other transaction is visible."""
-        self._connection = connection
+        self._route = route
         # An unanswered commit is aborted by this name, so that the caller's key stays usable.
         self._attempt_id = None if idempotency_key is None else uuid.uuid4().hex
-        self._request = api.CommitStreamRequest(part=api.CommitRequest(reservation=reservation))
-        self._part = self._request.part
-        # The keys, values and diffs of each table that are not in `_part` yet.
-        self._columns: dict[str, _Columns] = {}
-        self._part_bytes = 0
-        self._metadata_versions: list[tuple[str, int]] = []
+        self._request = api.CommitStreamRequest(
+            part=api.CommitRequest(reservation=reservation, lease=route.lease_handle)
+        )
+        super().__init__(self._request.part)
         self._stream: _CommitStream | None = None
-        self._is_finished = False
         self._has_failed_write = False
         self._is_outcome_unknown = False
         self._timestamp: int | None = None
@@ -127,43 +113,6 @@ class Transaction:
         if self._timestamp is None:
             raise InvalidError("the transaction has not committed")
         return self._timestamp
-
-    def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
-        """Adds `diff` copies of the row. A negative `diff` retracts it."""
-        # Function calls would double the cost of a small row.
-        if self._is_finished:
-            self._check_not_finished()
-        if isinstance(key, str):
-            key = key.encode()
-        if isinstance(value, str):
-            value = value.encode()
-        self._part_bytes += WRITE_OVERHEAD_BYTES + len(key) + len(value)
-        keys, values, diffs = self._columns.get(table) or self._add_columns(table)
-        keys.append(key)
-        values.append(value)
-        diffs.append(diff)
-        if self._part_bytes >= PART_BYTES:
-            self._send_part()
-
-    def require_unchanged(self, target: Target | str, read_timestamp: int) -> None:
-        """Makes the commit raise `ConflictError` if `target` changed after `read_timestamp`."""
-        self._check_not_finished()
-        require_arguments(read_timestamp=read_timestamp)
-        encoded = encode_target(target)
-        self._part.preconditions.add(
-            table=encoded.collection,
-            key=encoded.key if encoded.HasField("key") else None,
-            range=encoded.range if encoded.HasField("range") else None,
-            read_timestamp=read_timestamp,
-            history_version=get_history_versions(read_timestamp).get(encoded.collection),
-        )
-
-    def require_metadata_version(self, collection: str, version: int) -> None:
-        """Makes the commit raise `ConflictError` unless the metadata has `version`."""
-        self._check_not_finished()
-        require_arguments(version=version)
-        self._part.metadata_versions.add(collection=collection, version=version)
-        self._metadata_versions.append((collection, version))
 
     def abort(self) -> None:
         """Discards the transaction, unless it has committed."""
@@ -215,34 +164,24 @@ class Transaction:
     def _describe_unknown_outcome(self, cause: object) -> str:
         return f"the outcome is unknown: idempotency_key={self.idempotency_key}: {cause}"
 
-    def _check_not_finished(self) -> None:
-        if self._is_finished:
-            raise InvalidError("the transaction is already committed or aborted")
-
-    def _add_columns(self, table: str) -> _Columns:
-        self._part_bytes += len(table)
-        return self._columns.setdefault(table, ([], [], []))
-
     def _complete_part(self) -> None:
         """Moves the buffered rows into `_part`. The first part also gets the idempotency key."""
         if self._stream is None:
-            if self.idempotency_key is None and self._columns:
-                tenant = next(iter(self._columns)).partition("/")[0]
+            if self.idempotency_key is None and self._runs:
+                tenant = self._runs[0][0].partition("/")[0]
                 self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
             if self.idempotency_key is not None:
                 self._part.idempotency_key = self.idempotency_key
             if self._attempt_id is not None:
                 self._part.attempt_id = self._attempt_id
-        for table, (keys, values, diffs) in self._columns.items():
-            self._part.batches.add(table=table, keys=keys, values=values, diffs=diffs)
-        self._columns.clear()
+        self._flush_columns()
 
     def _send_part(self) -> None:
         try:
             self._complete_part()
             if self._stream is None:
                 self._stream = _CommitStream(
-                    self._connection.find_live_session(), lambda: self._part_bytes
+                    self._route.find_live_session(), lambda: self._part_bytes
                 )
             if not self._stream.send_part(self._request):
                 # Raises, unless the call ended early because the key is a duplicate.
@@ -268,7 +207,7 @@ class Transaction:
                 raise
 
         try:
-            return self._connection.retry(attempt_commit)
+            return self._route.retry(attempt_commit)
         except JovialError as error:
             if may_have_committed:
                 return self._resolve_outcome(error)
@@ -287,7 +226,7 @@ class Transaction:
         """Makes the outcome final after an unanswered attempt. Raises `cause` if it failed."""
         try:
             key = self.idempotency_key
-            outcome = None if key is None else self._connection.get_outcome(key, self._attempt_id)
+            outcome = None if key is None else self._route.get_outcome(key, self._attempt_id)
         except JovialError as error:
             raise IndeterminateError(self._describe_unknown_outcome(cause)) from error
         if outcome is None or not outcome.is_committed:

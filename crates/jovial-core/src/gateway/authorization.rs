@@ -261,6 +261,8 @@ fn can_register_as(role: &Role, owner: &Owner) -> bool {
             owner.cluster.as_ref() == Some(cluster)
         }
         (OwnerKind::Worker, Role::Worker) | (OwnerKind::Session, Role::Session) => true,
+        // A session keeps the leases of its callers, and authorizes their clusters and roles.
+        (OwnerKind::Client, Role::Session) => true,
         (kind, _) => kind == OwnerKind::Client && owner.cluster.is_none(),
     }
 }
@@ -269,7 +271,8 @@ fn can_register_as(role: &Role, owner: &Owner) -> bool {
 fn owns_election(role: &Role, name: &str) -> bool {
     match (role, name.split_once('/')) {
         (Role::Controller { cluster }, Some(("controller", rest))) => rest == cluster,
-        (Role::Session, Some(("session", _))) | (Role::Worker, Some(("worker", _))) => true,
+        (Role::Session, Some(("session" | "service" | "tenant", _)))
+        | (Role::Worker, Some(("worker", _))) => true,
         (Role::Tenant { tenant }, Some(("tenant", rest))) => {
             rest.split_once('/').is_some_and(|(owner, _)| owner == tenant)
         }

@@ -152,7 +152,7 @@ async fn start_view(fleet: &mut Fleet) -> Result<Collection> {
 
 fn create_small_commit(table: &str, index: usize) -> api::CommitRequest {
     let (key, value) = (index.to_string().into(), "value".into());
-    let write = api::Write { table: table.into(), key, value, diff: None };
+    let write = api::Write { table: table.into(), key, value, ..Default::default() };
     api::CommitRequest { writes: vec![write], ..Default::default() }
 }
 
@@ -166,7 +166,7 @@ fn generate_parts(options: &Options) -> impl Iterator<Item = api::CommitStreamRe
             table: LARGE_COLLECTION.into(),
             key: format!("{:0KEY_BYTES$}", part_index * rows_per_part + index).into(),
             value: text.slice(index * row_bytes..(index + 1) * row_bytes - KEY_BYTES),
-            diff: None,
+            ..Default::default()
         });
         let part = api::CommitRequest { writes: writes.collect(), ..Default::default() };
         api::CommitStreamRequest { part: Some(part), is_last: part_index + 1 == large_mib }

@@ -55,7 +55,7 @@ pub async fn run_load(
                 table: table_names[table].clone(),
                 key: format!("key{}", random.random_range(0..KEYS_PER_TABLE)).into(),
                 value: random.random_range(-1000..1000).to_string().into(),
-                diff: None,
+                ..Default::default()
             };
             contents[table].push_back(Write { diff: Some(-1), ..write.clone() });
             request.writes.push(write);

@@ -100,14 +100,17 @@ impl Session {
         caller: &Caller,
         request: api::SetMetadataRequest,
     ) -> Result<api::SetMetadataResponse> {
+        let lease = self.choose_lease(caller, request.lease).await?;
         let set = retry_stale_names(|| async {
             let collection = self.resolve_collection(caller, &request.name).await?;
-            let lease = self.get_lease().await?;
             lease
+                .lease
                 .set_metadata(&collection, request.expected_version, request.metadata.clone())
                 .await
         });
-        Ok(api::SetMetadataResponse { metadata_version: set.await.map_err(translate_fenced)? })
+        Ok(api::SetMetadataResponse {
+            metadata_version: set.await.map_err(|it| lease.translate_error(it))?,
+        })
     }
 
     pub async fn create_view(
@@ -171,7 +174,7 @@ impl Session {
     }
 }
 
-fn to_api_kind(kind: CollectionKind) -> i32 {
+pub(super) fn to_api_kind(kind: CollectionKind) -> i32 {
     match kind {
         CollectionKind::Table => api::CollectionKind::Table.into(),
         CollectionKind::Source => api::CollectionKind::Source.into(),

@@ -1,19 +1,23 @@
-//! The calls of `proto/jovial/v1/session.proto`, independent of the protocol.
+//! The calls of `proto/jovial/v1`, independent of the protocol.
 
 mod catalog;
+mod changes;
 mod commit;
+mod control;
 mod history;
 mod hold;
 mod listen;
 mod page;
 mod read;
 mod stream;
+mod transaction;
 
 use bytes::Bytes;
 use jovial_api as api;
 use jovial_client::limits::MAX_KEY_BYTES;
 use jovial_client::{Collection, Error, ErrorKind, KeyRange, ReadTime, Result, Timestamp};
 
+pub use self::control::CallerLease;
 pub use self::stream::ResponseStream;
 use crate::access::Caller;
 use crate::budget::Permit;

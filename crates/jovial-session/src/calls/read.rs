@@ -109,7 +109,9 @@ impl Session {
         let permit = self.take_target_memory(caller, &targets)?;
         let page_bytes = count_page_bytes(&targets);
         let reservation = match request.reserve {
-            true => Some(self.get_lease().await?.reserve(&targets).await?),
+            true => {
+                Some(self.choose_lease(caller, request.lease).await?.lease.reserve(&targets).await?)
+            }
             false => None,
         };
         let _first_page_permit = self.read_state.take_units(caller, page_bytes)?;

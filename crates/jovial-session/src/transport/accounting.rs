@@ -7,16 +7,33 @@ use axum::middleware::Next;
 use axum::response::Response;
 use jovial_client::ErrorKind;
 
-use super::for_unary_calls;
+use super::{for_unary_calls, for_unary_control_calls};
 use crate::metrics::{CANCELLED_OUTCOME, METRICS, OK_OUTCOME};
 
 macro_rules! list_call_names {
     ($($name:ident($request:ident) -> $response:ident;)*) => {
-        &[$(stringify!($name),)* "commit_stream", "read", "listen"]
+        &[$(stringify!($name),)*]
     };
 }
 
-pub const CALL_NAMES: &[&str] = for_unary_calls!(list_call_names);
+const STREAMED_CALL_NAMES: &[&str] = &[
+    "commit_stream",
+    "read",
+    "listen",
+    "watch_membership",
+    "watch_catalog",
+    "watch_frontiers",
+    "append_stream",
+];
+
+pub fn iter_call_names() -> impl Iterator<Item = &'static str> {
+    const LISTS: [&[&str]; 3] = [
+        for_unary_calls!(list_call_names),
+        STREAMED_CALL_NAMES,
+        for_unary_control_calls!(list_call_names),
+    ];
+    LISTS.into_iter().flatten().copied()
+}
 
 /// Records a call when it is dropped, which also happens if the caller gives up before the response.
 struct CallRecord {
@@ -45,7 +62,7 @@ pub fn find_call_name(path: &str) -> Option<&'static str> {
         name.bytes().filter(u8::is_ascii_alphabetic).map(|byte| byte.to_ascii_lowercase())
     }
     let (_, requested) = path.rsplit_once('/')?;
-    CALL_NAMES.iter().copied().find(|name| normalize(name).eq(normalize(requested)))
+    iter_call_names().find(|name| normalize(name).eq(normalize(requested)))
 }
 
 fn get_failure(response: &Response) -> Option<ErrorKind> {

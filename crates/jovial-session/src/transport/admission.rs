@@ -22,8 +22,8 @@ use crate::limits::{
 };
 
 /// The ends of the paths of the calls that read their request at their own pace.
-const STREAMED_REQUEST_PATHS: [&str; 3] =
-    ["/CommitStream", "/commit-stream", "/ServerReflectionInfo"];
+const STREAMED_REQUEST_PATHS: [&str; 5] =
+    ["/AppendStream", "/append-stream", "/CommitStream", "/commit-stream", "/ServerReflectionInfo"];
 
 pub fn limit_requests(router: Router) -> Router {
     let budget = Arc::new(Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES));

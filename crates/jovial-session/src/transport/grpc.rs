@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use axum::Router;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
+use jovial_api::control_server::{self, ControlServer};
 use jovial_api::session_server::{self, SessionServer};
 use jovial_api::{self as api, ERROR_KIND_TRAILER, LISTEN_STARTED_HEADER, RETRY_AFTER_TRAILER};
 use jovial_client::{Error, ErrorKind};
@@ -14,7 +15,7 @@ use tonic::service::Routes;
 use tonic::{Code, Request, Response, Status, Streaming};
 use tonic_health::ServingStatus;
 
-use super::for_unary_calls;
+use super::{for_unary_calls, for_unary_control_calls};
 use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
 use crate::deadline::is_deadline_error;
@@ -35,8 +36,10 @@ pub fn create_router(session: &Arc<Session>) -> (Router, impl Future<Output = ()
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let service = SessionServer::new(GrpcService(Arc::clone(session)));
+    let control = ControlServer::new(GrpcService(Arc::clone(session)));
     let routes = Routes::from(Router::new())
         .add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(control.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(health)
         .add_service(configure_reflection().build_v1().expect("the descriptors are valid"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are valid"));
@@ -46,8 +49,9 @@ pub fn create_router(session: &Arc<Session>) -> (Router, impl Future<Output = ()
             let status =
                 if session.is_ready() { ServingStatus::Serving } else { ServingStatus::NotServing };
             if reported.replace(status) != Some(status) {
-                reporter.set_service_status("", status).await;
-                reporter.set_service_status(session_server::SERVICE_NAME, status).await;
+                for name in ["", session_server::SERVICE_NAME, control_server::SERVICE_NAME] {
+                    reporter.set_service_status(name, status).await;
+                }
             }
             tokio::time::sleep(HEALTH_INTERVAL).await;
         }
@@ -98,6 +102,13 @@ fn split_request<T>(request: Request<T>) -> (Caller, T) {
     (extensions.remove().expect("each connection has a caller"), message)
 }
 
+fn split_request_stream<T>(
+    request: Request<Streaming<T>>,
+) -> (Caller, impl Stream<Item = Result<T, Error>>) {
+    let (caller, messages) = split_request(request);
+    (caller, messages.map_err(|status| Error::invalid(status.message())))
+}
+
 fn to_response<T>(result: Result<T, Error>) -> GrpcResult<T> {
     result.map(Response::new).map_err(to_status)
 }
@@ -122,8 +133,7 @@ macro_rules! implement_service {
                 &self,
                 request: Request<Streaming<api::CommitStreamRequest>>,
             ) -> GrpcResult<api::CommitResponse> {
-                let (caller, messages) = split_request(request);
-                let messages = messages.map_err(|status| Error::invalid(status.message()));
+                let (caller, messages) = split_request_stream(request);
                 to_response(self.0.commit_stream(&caller, messages).await)
             }
 
@@ -146,3 +156,45 @@ macro_rules! implement_service {
 }
 
 for_unary_calls!(implement_service);
+
+macro_rules! implement_control_service {
+    ($($name:ident($request:ident) -> $response:ident;)*) => {
+        implement_control_service! {
+            unary { $($name($request) -> $response;)* }
+            watches {
+                watch_membership(WatchMembershipRequest) -> WatchMembershipStream<WatchMembershipResponse>;
+                watch_catalog(WatchCatalogRequest) -> WatchCatalogStream<WatchCatalogResponse>;
+                watch_frontiers(WatchFrontiersRequest) -> WatchFrontiersStream<WatchFrontiersResponse>;
+            }
+        }
+    };
+    (
+        unary { $($name:ident($request:ident) -> $response:ident;)* }
+        watches { $($watch:ident($watch_request:ident) -> $stream:ident<$message:ident>;)* }
+    ) => {
+        #[tonic::async_trait]
+        impl control_server::Control for GrpcService {
+            $(type $stream = GrpcStream<api::$message>;)*
+
+            $(async fn $name(&self, request: Request<api::$request>) -> GrpcResult<api::$response> {
+                let (caller, message) = split_request(request);
+                to_response(self.0.$name(&caller, message).await)
+            })*
+
+            $(async fn $watch(&self, request: Request<api::$watch_request>) -> GrpcResult<Self::$stream> {
+                let (caller, message) = split_request(request);
+                to_stream(self.0.$watch(&caller, message).await)
+            })*
+
+            async fn append_stream(
+                &self,
+                request: Request<Streaming<api::AppendStreamRequest>>,
+            ) -> GrpcResult<api::AppendResponse> {
+                let (caller, messages) = split_request_stream(request);
+                to_response(self.0.append_stream(&caller, messages).await)
+            }
+        }
+    };
+}
+
+for_unary_control_calls!(implement_control_service);

@@ -6,12 +6,14 @@ use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::stream::Fuse;
 use futures::{Stream, StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{Error, ErrorKind, Result};
@@ -21,7 +23,7 @@ use serde_json::json;
 use tokio_util::codec::{FramedRead, LinesCodec};
 use tokio_util::io::StreamReader;
 
-use super::for_unary_calls;
+use super::{for_unary_calls, for_unary_control_calls};
 use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
 use crate::limits::MAX_MESSAGE_BYTES;
@@ -35,8 +37,7 @@ pub fn create_router(session: &Arc<Session>) -> Router {
     let mut router = Router::new();
     macro_rules! add_routes {
         ($($name:ident($request:ident) -> $response:ident;)*) => {$(
-            let path = format!("/v1/{}", stringify!($name).replace('_', "-"));
-            router = router.route(&path, post(
+            router = router.route(&to_path(stringify!($name)), post(
                 async |session: State<Arc<Session>>, caller: Extension<Caller>, body: Body| {
                     let response = session.$name(&caller, read_request(body).await?).await?;
                     Ok::<_, HttpError>(to_response(JSON, encode_line(&response)))
@@ -45,14 +46,30 @@ pub fn create_router(session: &Arc<Session>) -> Router {
         )*};
     }
     for_unary_calls!(add_routes);
+    for_unary_control_calls!(add_routes);
+    macro_rules! add_stream_routes {
+        ($($name:ident),*) => {$(
+            router = router.route(&to_path(stringify!($name)), post(
+                async |session: State<Arc<Session>>, caller: Extension<Caller>, body: Body| {
+                    let messages = session.$name(&caller, read_request(body).await?).await?;
+                    Ok::<_, HttpError>(to_stream_response(messages))
+                },
+            ));
+        )*};
+    }
+    add_stream_routes!(listen, watch_membership, watch_catalog, watch_frontiers);
     router
         .route("/v1/commit-stream", post(handle_commit_stream))
         .route("/v1/read", post(handle_read))
-        .route("/v1/listen", post(handle_listen))
+        .route("/v1/append-stream", post(handle_append_stream))
         .route("/healthz", get(handle_health_check))
         .fallback(reject_unknown_call)
         .method_not_allowed_fallback(reject_unknown_call)
         .with_state(Arc::clone(session))
+}
+
+fn to_path(call_name: &str) -> String {
+    format!("/v1/{}", call_name.replace('_', "-"))
 }
 
 struct HttpError(Error);
@@ -135,30 +152,42 @@ async fn read_request<T: DeserializeOwned + 'static>(body: Body) -> Result<T> {
     decode_message(if trim_text(text).is_empty() && !is_commit { "{}" } else { text })
 }
 
-async fn handle_commit_stream(
-    session: State<Arc<Session>>,
-    caller: Extension<Caller>,
-    body: Body,
-) -> Result<Response, HttpError> {
-    let mut chunks = body.into_data_stream().fuse();
-    let reader = StreamReader::new(chunks.by_ref().map_err(io::Error::other));
+/// Decodes each line of `chunks` that is not blank.
+fn decode_lines<T: DeserializeOwned>(
+    chunks: impl Stream<Item = Result<Bytes, axum::Error>>,
+) -> impl Stream<Item = Result<T>> {
+    let reader = StreamReader::new(chunks.map_err(io::Error::other));
     let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
     let lines = lines
         .enumerate()
         .filter(|(_, line)| ready(!line.as_ref().is_ok_and(|line| trim_text(line).is_empty())));
-    let mut messages = lines.map(|(index, line)| {
+    lines.map(|(index, line)| {
         let request = line.map_err(describe_unreadable_request).and_then(|l| decode_message(&l));
         request.map_err(|error| Error::invalid(format!("line {}: {}", index + 1, error.message)))
-    });
-    let requests = async_stream::try_stream! {
-        while let Some(request @ api::CommitStreamRequest { is_last, .. }) = messages.try_next().await? {
-            if is_last && messages.try_next().await?.is_some() {
+    })
+}
+
+/// Like [`decode_lines`], and fails instead of yielding a part with `is_last` that a line follows.
+fn decode_parts<T: DeserializeOwned>(
+    chunks: &mut Fuse<BodyDataStream>,
+    is_last: fn(&T) -> bool,
+) -> impl Stream<Item = Result<T>> {
+    let mut messages = decode_lines(chunks);
+    async_stream::try_stream! {
+        while let Some(request) = messages.try_next().await? {
+            if is_last(&request) && messages.try_next().await?.is_some() {
                 Err(Error::invalid("a line follows the one with is_last: nothing was committed"))?;
             }
             yield request;
         }
-    };
-    let result = session.commit_stream(&caller, requests).await;
+    }
+}
+
+/// Answers a call that may not have read all of `chunks`.
+async fn finish_parts(
+    chunks: Fuse<BodyDataStream>,
+    result: Result<impl Serialize>,
+) -> Result<Response, HttpError> {
     // Dropping an unread body resets the connection, and a caller that is still sending then
     // loses the response.
     let drain = tokio::spawn(chunks.try_for_each(|_| ready(Ok(()))));
@@ -166,6 +195,28 @@ async fn handle_commit_stream(
     // A refusal is prompt, but curl hangs over HTTP/2 if a success precedes the end of its request.
     let _ = drain.await;
     Ok(to_response(JSON, encode_line(&response)))
+}
+
+async fn handle_commit_stream(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let mut chunks = body.into_data_stream().fuse();
+    let requests = decode_parts(&mut chunks, |it: &api::CommitStreamRequest| it.is_last);
+    let result = session.commit_stream(&caller, requests).await;
+    finish_parts(chunks, result).await
+}
+
+async fn handle_append_stream(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let mut chunks = body.into_data_stream().fuse();
+    let requests = decode_parts(&mut chunks, |it: &api::AppendStreamRequest| it.is_last);
+    let result = session.append_stream(&caller, requests).await;
+    finish_parts(chunks, result).await
 }
 
 async fn handle_read(
@@ -210,17 +261,13 @@ fn append_elements(output: &mut Vec<u8>, separator: &mut &str, elements: &[impl 
     }
 }
 
-async fn handle_listen(
-    session: State<Arc<Session>>,
-    caller: Extension<Caller>,
-    body: Body,
-) -> Result<Response, HttpError> {
-    let messages = session.listen(&caller, read_request(body).await?).await?;
+/// Each message is a line, and a failure is the last.
+fn to_stream_response<T: Serialize + 'static>(messages: ResponseStream<T>) -> Response {
     let lines = messages.map(|message| match message {
         Ok(message) => Ok::<_, Infallible>(encode_line(&message)),
         Err(error) => Ok(encode_error(&translate_store_denial(error))),
     });
-    Ok(to_response(JSON_LINES, Body::from_stream(lines)))
+    to_response(JSON_LINES, Body::from_stream(lines))
 }
 
 async fn handle_health_check(session: State<Arc<Session>>) -> Result<Response, HttpError> {

@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
-pub use self::accounting::{CALL_NAMES, find_call_name};
+pub use self::accounting::{find_call_name, iter_call_names};
 pub use self::admission::get_error_encoder;
 use self::connection::ConnectionServer;
 use crate::budget::Budget;
@@ -49,6 +49,25 @@ macro_rules! for_unary_calls {
     };
 }
 use for_unary_calls;
+
+/// Like [`for_unary_calls`], for the service `Control`.
+macro_rules! for_unary_control_calls {
+    ($generate:ident) => {
+        $generate! {
+            open_lease(OpenLeaseRequest) -> OpenLeaseResponse;
+            renew_lease(RenewLeaseRequest) -> RenewLeaseResponse;
+            close_lease(CloseLeaseRequest) -> CloseLeaseResponse;
+            campaign(CampaignRequest) -> CampaignResponse;
+            add_holds(AddHoldsRequest) -> AddHoldsResponse;
+            downgrade_holds(DowngradeHoldsRequest) -> DowngradeHoldsResponse;
+            remove_holds(RemoveHoldsRequest) -> RemoveHoldsResponse;
+            open_writer(OpenWriterRequest) -> OpenWriterResponse;
+            close_writer(CloseWriterRequest) -> CloseWriterResponse;
+            append(AppendRequest) -> AppendResponse;
+        }
+    };
+}
+use for_unary_control_calls;
 
 /// Accepts connections until the session's shutdown, and then waits for the calls in progress.
 pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {

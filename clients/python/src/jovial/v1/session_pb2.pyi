@@ -7,6 +7,13 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Operation(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    OPERATION_WRITE: _ClassVar[Operation]
+    OPERATION_UPSERT: _ClassVar[Operation]
+    OPERATION_DELETE: _ClassVar[Operation]
+    OPERATION_TRUNCATE: _ClassVar[Operation]
+
 class Freshness(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     FRESHNESS_LATEST: _ClassVar[Freshness]
@@ -16,34 +23,42 @@ class CollectionKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     COLLECTION_KIND_TABLE: _ClassVar[CollectionKind]
     COLLECTION_KIND_SOURCE: _ClassVar[CollectionKind]
+OPERATION_WRITE: Operation
+OPERATION_UPSERT: Operation
+OPERATION_DELETE: Operation
+OPERATION_TRUNCATE: Operation
 FRESHNESS_LATEST: Freshness
 FRESHNESS_AVAILABLE: Freshness
 COLLECTION_KIND_TABLE: CollectionKind
 COLLECTION_KIND_SOURCE: CollectionKind
 
 class Write(_message.Message):
-    __slots__ = ("table", "key", "value", "diff")
+    __slots__ = ("table", "key", "value", "diff", "op")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     DIFF_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
     table: str
     key: bytes
     value: bytes
     diff: int
-    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., diff: _Optional[int] = ...) -> None: ...
+    op: Operation
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., diff: _Optional[int] = ..., op: _Optional[_Union[Operation, str]] = ...) -> None: ...
 
 class WriteBatch(_message.Message):
-    __slots__ = ("table", "keys", "values", "diffs")
+    __slots__ = ("table", "keys", "values", "diffs", "op")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     DIFFS_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
     table: str
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     values: _containers.RepeatedScalarFieldContainer[bytes]
     diffs: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, table: _Optional[str] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ...) -> None: ...
+    op: Operation
+    def __init__(self, table: _Optional[str] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ..., op: _Optional[_Union[Operation, str]] = ...) -> None: ...
 
 class KeyRange(_message.Message):
     __slots__ = ("start", "end")
@@ -74,18 +89,22 @@ class Target(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., shard: _Optional[_Union[Shard, _Mapping]] = ...) -> None: ...
 
 class Precondition(_message.Message):
-    __slots__ = ("table", "key", "range", "read_timestamp", "history_version")
+    __slots__ = ("table", "key", "range", "read_timestamp", "history_version", "value", "absent")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
     table: str
     key: bytes
     range: KeyRange
     read_timestamp: int
     history_version: int
-    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., history_version: _Optional[int] = ...) -> None: ...
+    value: bytes
+    absent: bool
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., history_version: _Optional[int] = ..., value: _Optional[bytes] = ..., absent: _Optional[bool] = ...) -> None: ...
 
 class MetadataVersion(_message.Message):
     __slots__ = ("collection", "version")
@@ -96,7 +115,7 @@ class MetadataVersion(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id")
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id", "lease")
     WRITES_FIELD_NUMBER: _ClassVar[int]
     PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
@@ -104,6 +123,7 @@ class CommitRequest(_message.Message):
     RESERVATION_FIELD_NUMBER: _ClassVar[int]
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
     metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
@@ -111,7 +131,8 @@ class CommitRequest(_message.Message):
     reservation: int
     batches: _containers.RepeatedCompositeFieldContainer[WriteBatch]
     attempt_id: str
-    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ...) -> None: ...
+    lease: int
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ..., lease: _Optional[int] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ("part", "is_last")
@@ -154,7 +175,7 @@ class GetOutcomeResponse(_message.Message):
     def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches", "history_version", "updates_after", "history_versions")
+    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches", "history_version", "updates_after", "history_versions", "lease")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -170,6 +191,7 @@ class ReadRequest(_message.Message):
     HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     UPDATES_AFTER_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     timestamp: int
     freshness: Freshness
@@ -178,7 +200,8 @@ class ReadRequest(_message.Message):
     history_version: int
     updates_after: int
     history_versions: _containers.ScalarMap[str, int]
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    lease: int
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., lease: _Optional[int] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("collection", "key", "value", "count")
@@ -433,14 +456,16 @@ class DescribeCollectionResponse(_message.Message):
     def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class SetMetadataRequest(_message.Message):
-    __slots__ = ("name", "metadata", "expected_version")
+    __slots__ = ("name", "metadata", "expected_version", "lease")
     NAME_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
     name: str
     metadata: bytes
     expected_version: int
-    def __init__(self, name: _Optional[str] = ..., metadata: _Optional[bytes] = ..., expected_version: _Optional[int] = ...) -> None: ...
+    lease: int
+    def __init__(self, name: _Optional[str] = ..., metadata: _Optional[bytes] = ..., expected_version: _Optional[int] = ..., lease: _Optional[int] = ...) -> None: ...
 
 class SetMetadataResponse(_message.Message):
     __slots__ = ("metadata_version",)

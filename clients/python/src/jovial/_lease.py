@@ -1,0 +1,215 @@
+"""Leases, elections, and the holds and write handles under them."""
+
+import contextlib
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterable, Mapping
+from typing import TYPE_CHECKING, Self, TypeVar
+
+from jovial._connection import TRANSIENT_ERRORS, Connection, Route, Session, assume_no_effect
+from jovial._errors import FencedError, JovialError
+from jovial._monitor import start_thread
+from jovial._transaction import Transaction
+from jovial._types import Data, Position, Snapshot, Target, get_history_versions
+from jovial._writer import Writer
+from jovial.v1 import control_pb2 as control
+from jovial.v1 import session_pb2 as api
+
+if TYPE_CHECKING:
+    from jovial._client import Client
+
+T = TypeVar("T")
+
+INACTIVE_TIMEOUT_SECS = 10
+"""A lease is given up if its session cannot renew it for this long, since another session may."""
+
+
+class LeaseRoute(Route):
+    """Sends calls to the session that keeps a lease. It renews the lease while it is referenced."""
+
+    def __init__(
+        self,
+        connection: Connection,
+        session: Session,
+        grant: control.OpenLeaseResponse,
+        parent: "LeaseRoute | None" = None,
+    ) -> None:
+        self.connection, self.session, self.grant = connection, session, grant
+        self.timeout, self.lease_handle = connection.timeout, grant.lease
+        self.has_ended = threading.Event()
+        self._parent = parent
+        self._interval_secs = grant.renew_interval_ms / 1000
+        self._answered_at = self._active_at = time.monotonic()
+        start_thread(_renew_until_ended, weakref.ref(self), self.has_ended, self._interval_secs)
+
+    def select_session(self) -> Session:
+        self.connection.check_open()
+        if self.has_ended.is_set():
+            raise FencedError(f"lease {self.grant.lease_id} has ended")
+        return self.session
+
+    def find_live_session(self) -> Session:
+        return self.select_session()
+
+    def get_outcome(
+        self, idempotency_key: str, attempt_id: str | None = None
+    ) -> api.GetOutcomeResponse:
+        return self.connection.get_outcome(idempotency_key, attempt_id)
+
+    def close(self) -> None:
+        self.has_ended.set()
+        with contextlib.suppress(JovialError):
+            request = control.CloseLeaseRequest(lease=self.lease_handle)
+            self.session.call(request, control.CloseLeaseResponse, self._interval_secs)
+
+    def renew_lease(self) -> None:
+        """Closes the lease if it has ended, or if its session cannot serve it."""
+        request = control.RenewLeaseRequest(lease=self.lease_handle)
+        timeout_secs = self.grant.timeout_ms / 1000
+        try:
+            response = self.session.call(
+                request, control.RenewLeaseResponse, timeout_secs / 2, is_repeatable=False
+            )
+            self._answered_at = time.monotonic()
+            if response.is_active:
+                self._active_at = self._answered_at
+        except TRANSIENT_ERRORS:
+            pass
+        except JovialError:
+            self.has_ended.set()
+            return
+        now = time.monotonic()
+        is_cut_off = self._answered_at - self._active_at > INACTIVE_TIMEOUT_SECS
+        if is_cut_off or now - self._answered_at > timeout_secs:
+            self.connection.leave_session(self.session)
+            self.close()
+
+
+def _renew_until_ended(
+    reference: weakref.ref[LeaseRoute], has_ended: threading.Event, interval_secs: float
+) -> None:
+    while not has_ended.wait(interval_secs) and (route := reference()):
+        route.renew_lease()
+        del route
+
+
+class Lease:
+    """The right to write and to hold. One session keeps it, and it ends with that session.
+
+    Every call raises `FencedError` once it has ended: open another. The store checks that as part
+    of each write, so a process that was paused cannot write with a lease that it believes live. A
+    thread renews it until it is closed, or until it and its handles lose their last reference.
+    """
+
+    def __init__(self, client: "Client", route: LeaseRoute) -> None:
+        self.id = route.grant.lease_id
+        self._route = route
+        self._client = client._bind_route(route)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends the lease and its children. Never raises: a lease that is not renewed expires."""
+        self._route.close()
+
+    def wait_until_ended(self, timeout: float | None = None) -> bool:
+        """Returns whether the lease was fenced or closed within `timeout` seconds."""
+        return self._route.has_ended.wait(timeout)
+
+    def campaign(self, role: str, *, timeout: float | None = None) -> "Leadership":
+        """Waits until this process leads `role`, such as `tenant/TENANT/NAME`.
+
+        After `timeout` seconds, it withdraws and raises `UnavailableError`.
+        """
+        route = self._route
+        request = control.CampaignRequest(lease=route.lease_handle, role=role)
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while True:
+            remaining_secs = None if deadline is None else deadline - time.monotonic()
+            try:
+                victory = route.select_session().call(
+                    request, control.CampaignResponse, remaining_secs, is_repeatable=False
+                )
+                break
+            except TRANSIENT_ERRORS as error:
+                if deadline is not None and time.monotonic() >= deadline:
+                    raise assume_no_effect(error) from None
+                route.has_ended.wait(route.grant.renew_interval_ms / 1000)
+        grant = control.OpenLeaseResponse()
+        grant.CopyFrom(route.grant)
+        grant.lease, grant.lease_id = victory.lease, victory.lease_id
+        child = LeaseRoute(route.connection, route.session, grant, route)
+        return Leadership(self._client, child, role, victory.epoch)
+
+    def transaction(self, idempotency_key: str | None = None) -> Transaction:
+        """Like `Client.transaction`, but it commits only while this lease lasts."""
+        return self._client.transaction(idempotency_key)
+
+    def read_then_write(
+        self, targets: Iterable[Target | str], plan: Callable[[Snapshot, Transaction], T]
+    ) -> T:
+        """Like `Client.read_then_write`, but it commits only while this lease lasts."""
+        return self._client.read_then_write(targets, plan)
+
+    def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:
+        """Like `Client.set_metadata`, but only while this lease lasts."""
+        return self._client.set_metadata(name, metadata, expected_version=expected_version)
+
+    def add_holds(self, sinces: Mapping[str, int], *, at_least: bool = False) -> dict[str, int]:
+        """Holds each collection at its timestamp, and returns where each is held.
+
+        A timestamp below the since raises `CompactedError`, or with `at_least` becomes the since.
+        """
+        versions = {
+            name: version
+            for name, since in sinces.items()
+            if (version := get_history_versions(since).get(name)) is not None
+        }
+        request = control.AddHoldsRequest(
+            lease=self._route.lease_handle,
+            sinces=sinces,
+            at_least=at_least,
+            history_versions=versions,
+        )
+        _, response = self._route.query(request, control.AddHoldsResponse)
+        versions = dict(response.history_versions)
+        return {
+            name: Position(since, {name: versions[name]}) if name in versions else since
+            for name, since in response.sinces.items()
+        }
+
+    def downgrade_holds(self, sinces: Mapping[str, int]) -> None:
+        """Raises the holds on these collections. A lower timestamp changes nothing."""
+        request = control.DowngradeHoldsRequest(lease=self._route.lease_handle, sinces=sinces)
+        self._route.repeat_change(request, control.DowngradeHoldsResponse)
+
+    def remove_holds(self, *collections: str) -> None:
+        """Releases the holds on these collections, if the lease has them."""
+        request = control.RemoveHoldsRequest(
+            lease=self._route.lease_handle, collections=collections
+        )
+        self._route.repeat_change(request, control.RemoveHoldsResponse)
+
+    def open_writer(self, source: str, *, expected_generation: int | None = None) -> Writer:
+        """Opens the write handle of `source`, which fences the previous one.
+
+        Raises `ConflictError` if the previous handle's generation is not `expected_generation`.
+        """
+        request = control.OpenWriterRequest(
+            lease=self._route.lease_handle, source=source, expected_generation=expected_generation
+        )
+        return Writer(self._route, source, self._route.mutate(request, control.OpenWriterResponse))
+
+
+class Leadership(Lease):
+    """The lease of a won election. It is fenced before the next epoch begins. Closing resigns."""
+
+    def __init__(self, client: "Client", route: LeaseRoute, role: str, epoch: int) -> None:
+        super().__init__(client, route)
+        self.role = role
+        self.epoch = epoch

@@ -1,0 +1,117 @@
+"""The write handle of a source."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Self
+
+from jovial._connection import Route, Session
+from jovial._errors import JovialError, OverloadedError, UnavailableError
+from jovial._types import Data, require_arguments
+from jovial._writes import PART_BYTES, WRITE_OVERHEAD_BYTES
+from jovial.v1 import control_pb2 as control
+from jovial.v1 import session_pb2 as api
+
+SourceUpdate = tuple[Data, Data, int, int] | tuple[Data, Data | None, int]
+"""`(key, value, timestamp, diff)`, or `(key, value, timestamp)` to replace the rows of a key by
+one with `value`, or by none. One append has only one of the two forms."""
+
+
+class Writer:
+    """The right to append to `source`, until another handle is opened or the lease ends."""
+
+    def __init__(self, route: Route, source: str, response: control.OpenWriterResponse) -> None:
+        self.source = source
+        self.generation = response.generation
+        self.upper = response.upper
+        """The upper at the opening, or after this handle's last successful append."""
+        self._route = route
+        self._source_id = response.source_id
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Frees the handle in its session. Never raises: the end of the lease frees it too."""
+        request = control.CloseWriterRequest(
+            lease=self._route.lease_handle, source_id=self._source_id, generation=self.generation
+        )
+        with contextlib.suppress(JovialError):
+            self._route.query(request, control.CloseWriterResponse)
+
+    def append(
+        self,
+        updates: Iterable[SourceUpdate],
+        new_upper: int,
+        *,
+        expected_upper: int | None = None,
+        readable_from: int | None = None,
+    ) -> None:
+        """Adds `updates` and sets the upper, atomically. They are encoded in memory first.
+
+        Raises `ConflictError` unless the upper is `expected_upper`, by default `self.upper`. So
+        after `IndeterminateError`, repeating the call either applies it or raises that. Reads from
+        that upper to `readable_from` raise `CompactedError`.
+        """
+        require_arguments(new_upper=new_upper)
+        parts = [
+            control.AppendRequest(
+                lease=self._route.lease_handle,
+                source_id=self._source_id,
+                generation=self.generation,
+                expected_upper=self.upper if expected_upper is None else expected_upper,
+                new_upper=new_upper,
+                readable_from=readable_from,
+                batches=batches,
+            )
+            for batches in _encode_parts(updates)
+        ]
+        if len(parts) == 1:
+            self._route.mutate(parts[0], control.AppendResponse)
+        else:
+            self._route.retry(
+                lambda session, _: _send_parts(session, parts), (OverloadedError, UnavailableError)
+            )
+        self.upper = new_upper
+
+
+def _send_parts(session: Session, parts: list[control.AppendRequest]) -> None:
+    requests = (control.AppendStreamRequest(part=it, is_last=it is parts[-1]) for it in parts)
+    future = session.start_request_stream("AppendStream", requests, control.AppendResponse)
+    try:
+        session.wait_for_response(future)
+    finally:
+        future.cancel()
+
+
+def _encode_parts(updates: Iterable[SourceUpdate]) -> Iterator[list[control.UpdateBatch]]:
+    """Yields the batches of one or more messages of about `PART_BYTES`."""
+    runs: list[tuple[int, api.Operation, list[bytes], list[bytes], list[int]]] = []
+    byte_count = 0
+
+    def encode_runs() -> list[control.UpdateBatch]:
+        return [
+            control.UpdateBatch(timestamp=timestamp, op=op, keys=keys, values=values, diffs=diffs)
+            for timestamp, op, keys, values, diffs in runs
+        ]
+
+    for key, value, timestamp, *diff in updates:
+        if byte_count >= PART_BYTES:
+            yield encode_runs()
+            runs, byte_count = [], 0
+        keyed_op = api.OPERATION_DELETE if value is None else api.OPERATION_UPSERT
+        op = api.OPERATION_WRITE if diff else keyed_op
+        if not runs or runs[-1][0] != timestamp or runs[-1][1] != op:
+            require_arguments(timestamp=timestamp)
+            runs.append((timestamp, op, [], [], []))
+            _, _, keys, values, diffs = runs[-1]
+            byte_count += WRITE_OVERHEAD_BYTES
+        keys.append(key := key.encode() if isinstance(key, str) else key)
+        byte_count += WRITE_OVERHEAD_BYTES + len(key)
+        if value is not None:
+            values.append(value := value.encode() if isinstance(value, str) else value)
+            byte_count += len(value)
+        diffs += diff
+    yield encode_runs()

@@ -1,0 +1,166 @@
+//! `OpenLease`, `RenewLease`, `CloseLease` and `Campaign`.
+//!
+//! Only `RenewLease` resets the watchdog of a lease. A paused caller's connection stays open, and
+//! its campaigns and streams go on, so none of those shows that it is alive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_api as api;
+use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Result};
+use parking_lot::Mutex;
+
+use super::holds::HoldSet;
+use super::writer::WriterSet;
+use crate::access::Caller;
+use crate::budget::Permit;
+use crate::session::{Session, has_ended, translate_fenced};
+
+/// The session renews a lease until its caller has been silent for this share of its duration.
+const WATCHDOG_DIVISOR: u32 = 2;
+const RENEWALS_PER_WATCHDOG: u32 = 3;
+/// A handle that is not renewed for this many durations is dropped. That follows the end of a
+/// silent caller's lease, and resigns an epoch whose grant never reached its caller.
+const HANDLE_TIMEOUT_FACTOR: u32 = 2;
+/// At the session's shutdown, a lease that is not closed within this time expires.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A caller's lease, and the handles under it.
+pub struct CallerLease {
+    pub lease: Lease,
+    duration: Duration,
+    pub(super) holds: tokio::sync::Mutex<HoldSet>,
+    pub(super) writers: Mutex<WriterSet>,
+}
+
+/// The lease under which a call writes: the caller's, or else the session's.
+#[derive(Clone)]
+pub struct WriteLease {
+    pub lease: Lease,
+    /// The handle of the caller's lease.
+    pub handle: Option<u64>,
+}
+
+impl WriteLease {
+    /// The end of the caller's own lease is `fenced`, and that of the session's a reason to retry.
+    pub fn translate_error(&self, error: Error) -> Error {
+        match self.handle {
+            Some(handle) => translate_closed(error, &self.lease, handle),
+            None => translate_fenced(error),
+        }
+    }
+}
+
+impl Session {
+    pub async fn open_lease(
+        &self,
+        caller: &Caller,
+        request: api::OpenLeaseRequest,
+    ) -> Result<api::OpenLeaseResponse> {
+        caller.authorize_cluster(request.cluster.as_deref())?;
+        let mut options = LeaseOptions::new(OwnerKind::Client, request.name);
+        let duration =
+            request.duration_ms.map_or(options.duration, |it| Duration::from_millis(it.into()));
+        let watchdog = duration / WATCHDOG_DIVISOR;
+        (options.cluster, options.address) = (request.cluster, request.address);
+        (options.duration, options.watchdog) = (duration, Some(watchdog));
+        options.is_delegated = true;
+        let permit = self.leases.reserve_handle(caller)?;
+        let lease = self.client.open_lease(options).await?;
+        Ok(api::OpenLeaseResponse {
+            lease_id: lease.id().0,
+            lease: self.register_lease(caller, permit, lease, duration),
+            renew_interval_ms: (watchdog / RENEWALS_PER_WATCHDOG).as_millis() as u32,
+            timeout_ms: (watchdog + duration).as_millis() as u32,
+        })
+    }
+
+    pub async fn renew_lease(
+        &self,
+        caller: &Caller,
+        request: api::RenewLeaseRequest,
+    ) -> Result<api::RenewLeaseResponse> {
+        let CallerLease { lease, duration, .. } = &*self.find_lease(caller, request.lease)?;
+        self.leases.update_handle(caller, request.lease, HANDLE_TIMEOUT_FACTOR * *duration, |_| ());
+        lease.reset_watchdog();
+        Ok(api::RenewLeaseResponse { is_active: lease.state() == LeaseState::Active })
+    }
+
+    pub async fn close_lease(
+        &self,
+        caller: &Caller,
+        request: api::CloseLeaseRequest,
+    ) -> Result<api::CloseLeaseResponse> {
+        if let Some(entry) = self.leases.remove_handle(caller, request.lease) {
+            // The lease ends even if the store is not told, since it is no longer renewed.
+            let _ = entry.lease.close().await;
+        }
+        Ok(api::CloseLeaseResponse {})
+    }
+
+    /// Closes every lease before its holds are dropped, so that those last until their owner has
+    /// taken them again through another session.
+    pub async fn close_caller_leases(&self) {
+        let entries = self.leases.remove_all();
+        let close =
+            async |entry: &Arc<CallerLease>| entry.lease.with_timeout(CLOSE_TIMEOUT).close().await;
+        futures::future::join_all(entries.iter().map(close)).await;
+    }
+
+    pub async fn campaign(
+        &self,
+        caller: &Caller,
+        request: api::CampaignRequest,
+    ) -> Result<api::CampaignResponse> {
+        caller.authorize_election(&request.role)?;
+        let CallerLease { lease, duration, .. } = &*self.find_lease(caller, request.lease)?;
+        let (election, permit) =
+            (lease.open_election(&request.role), self.leases.reserve_handle(caller)?);
+        let victory = self.shutdown.run_until_cancelled(election.campaign()).await;
+        let leadership = victory
+            .ok_or_else(|| describe_ended_lease(request.lease))?
+            .map_err(|error| translate_closed(error, lease, request.lease))?;
+        Ok(api::CampaignResponse {
+            lease_id: leadership.id().0,
+            epoch: leadership.epoch().0,
+            lease: self.register_lease(caller, permit, Lease::clone(&leadership), *duration),
+        })
+    }
+
+    fn register_lease(
+        &self,
+        caller: &Caller,
+        permit: Permit,
+        lease: Lease,
+        duration: Duration,
+    ) -> u64 {
+        let (holds, writers) = Default::default();
+        let entry = Arc::new(CallerLease { lease, duration, holds, writers });
+        self.leases.insert_reserved(caller, permit, HANDLE_TIMEOUT_FACTOR * duration, entry)
+    }
+
+    pub(super) fn find_lease(&self, caller: &Caller, handle: u64) -> Result<Arc<CallerLease>> {
+        let entry = self.leases.get_handle(caller, handle);
+        entry.filter(|entry| !has_ended(&entry.lease)).ok_or_else(|| describe_ended_lease(handle))
+    }
+
+    /// Returns the caller's lease `handle`, or without one, the session's own.
+    pub async fn choose_lease(&self, caller: &Caller, handle: Option<u64>) -> Result<WriteLease> {
+        let lease = match handle {
+            Some(handle) => self.find_lease(caller, handle)?.lease.clone(),
+            None => self.get_lease().await?,
+        };
+        Ok(WriteLease { lease, handle })
+    }
+}
+
+/// The library reports the use of a closed lease as `invalid`, but a caller need not have closed it.
+pub(super) fn translate_closed(error: Error, lease: &Lease, handle: u64) -> Error {
+    let is_closed = error.kind == ErrorKind::Invalid && lease.state() == LeaseState::Closed;
+    if is_closed { describe_ended_lease(handle) } else { error }
+}
+
+fn describe_ended_lease(handle: u64) -> Error {
+    let message = format!("the lease has ended or belongs to another session: lease={handle}");
+    Error::new(ErrorKind::Fenced, message)
+}

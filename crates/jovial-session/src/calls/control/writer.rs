@@ -1,0 +1,149 @@
+//! `OpenWriter`, `CloseWriter`, `Append` and `AppendStream`: the write handles under a caller's lease.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use jovial_api as api;
+use jovial_client::{AppendBatch, Error, ErrorKind, Result, Timestamp, WriteHandle};
+
+use super::lease::translate_closed;
+use crate::access::Caller;
+use crate::budget::Permit;
+use crate::calls::changes::{Change, Columns, count_column_bytes};
+use crate::limits::TARGET_OVERHEAD_BYTES;
+use crate::session::Session;
+
+/// The latest write handle of each source, by id.
+pub type WriterSet = HashMap<u32, (Arc<WriteHandle>, Permit)>;
+
+impl Session {
+    pub async fn open_writer(
+        &self,
+        caller: &Caller,
+        request: api::OpenWriterRequest,
+    ) -> Result<api::OpenWriterResponse> {
+        let entry = self.find_lease(caller, request.lease)?;
+        let permit = self.write_state.take_units(caller, TARGET_OVERHEAD_BYTES)?;
+        let source = self.resolve_current_collections(caller, &[&request.source]).await?.remove(0);
+        let writer = match request.expected_generation {
+            Some(generation) => entry.lease.open_writer_if(&source, generation).await,
+            None => entry.lease.open_writer(&source).await,
+        };
+        let writer =
+            writer.map_err(|error| translate_closed(error, &entry.lease, request.lease))?;
+        let (source_id, generation, upper) = (source.id().0, writer.generation(), writer.upper().0);
+        let mut writers = entry.writers.lock();
+        // A concurrent call may have opened a later handle.
+        if writers.get(&source_id).is_none_or(|(other, _)| other.generation() < generation) {
+            writers.insert(source_id, (Arc::new(writer), permit));
+        }
+        Ok(api::OpenWriterResponse { generation, upper, source_id })
+    }
+
+    pub async fn close_writer(
+        &self,
+        caller: &Caller,
+        request: api::CloseWriterRequest,
+    ) -> Result<api::CloseWriterResponse> {
+        if let Ok(entry) = self.find_lease(caller, request.lease) {
+            let mut writers = entry.writers.lock();
+            let writer = writers.get(&request.source_id);
+            if writer.is_some_and(|(writer, _)| writer.generation() == request.generation) {
+                writers.remove(&request.source_id);
+            }
+        }
+        Ok(api::CloseWriterResponse {})
+    }
+
+    pub async fn append(
+        &self,
+        caller: &Caller,
+        request: api::AppendRequest,
+    ) -> Result<api::AppendResponse> {
+        let message = api::AppendStreamRequest { part: Some(request), is_last: true };
+        self.append_stream(caller, futures::stream::iter([Ok(message)])).await
+    }
+
+    /// Stages each part as it arrives.
+    pub async fn append_stream(
+        &self,
+        caller: &Caller,
+        requests: impl Stream<Item = Result<api::AppendStreamRequest>>,
+    ) -> Result<api::AppendResponse> {
+        let mut requests = pin!(requests);
+        let mut receive_part = async || match requests.try_next().await? {
+            Some(api::AppendStreamRequest { part: Some(mut part), is_last }) => {
+                Ok((std::mem::take(&mut part.batches), part, is_last))
+            }
+            Some(_) => Err(Error::invalid("a message has no part: nothing was appended")),
+            None => Err(Error::invalid(
+                "the stream ended before a message with is_last: nothing was appended",
+            )),
+        };
+        let (mut batches, header, mut is_last) = receive_part().await?;
+        let api::AppendRequest { lease: handle, source_id, generation, .. } = header;
+        let entry = self.find_lease(caller, handle)?;
+        let writer = entry.writers.lock().get(&source_id).map(|(writer, _)| Arc::clone(writer));
+        let writer =
+            writer.filter(|writer| writer.generation() == generation).ok_or_else(|| {
+                let message =
+                    format!("the lease has no such write handle: source_id={source_id}, generation={generation}");
+                Error::new(ErrorKind::Fenced, message)
+            })?;
+        let translate = |error| translate_closed(error, &entry.lease, handle);
+        let mut append = writer.begin_append();
+        let mut kept_memory = self.write_state.take_units(caller, 0)?;
+        loop {
+            self.add_batches(caller, &mut append, batches, &mut kept_memory)?;
+            if is_last {
+                break;
+            }
+            append.stage().await.map_err(translate)?;
+            let next_header;
+            (batches, next_header, is_last) = receive_part().await?;
+            if next_header != header {
+                return Err(Error::invalid(
+                    "the parts differ in more than their batches: nothing was appended",
+                ));
+            }
+        }
+        if let Some(timestamp) = header.readable_from {
+            append.set_readable_from(Timestamp(timestamp));
+        }
+        let (expected_upper, new_upper) =
+            (Timestamp(header.expected_upper), Timestamp(header.new_upper));
+        let result = append.compare_and_append(expected_upper, new_upper).await;
+        result.map_err(|error| translate(error.into()))?;
+        Ok(api::AppendResponse {})
+    }
+
+    /// The library keeps changes by key in memory, so they are added to `kept_memory`.
+    fn add_batches(
+        &self,
+        caller: &Caller,
+        append: &mut AppendBatch<'_>,
+        batches: Vec<api::UpdateBatch>,
+        kept_memory: &mut Permit,
+    ) -> Result<()> {
+        let sizes = batches
+            .iter()
+            .map(|it| size_of_val(it) + count_column_bytes(&it.keys, &it.values, &it.diffs));
+        let _permit = self.take_decoded_memory(caller, sizes.sum())?;
+        for api::UpdateBatch { timestamp, keys, values, diffs, op } in &batches {
+            let (columns, timestamp) =
+                (Columns { op: *op, keys, values, diffs }, Timestamp(*timestamp));
+            if columns.is_keyed() {
+                self.extend_write_memory(caller, kept_memory, columns.count_row_bytes())?;
+            }
+            columns.visit_changes(|change| match change {
+                Change::Write { key, value, diff } => append.write(timestamp, key, value, diff),
+                Change::Upsert { key, value } => append.upsert(timestamp, key, value),
+                Change::Delete { key } => append.delete(timestamp, key),
+                Change::Truncate => append.truncate(timestamp),
+            })?;
+        }
+        Ok(())
+    }
+}
