@@ -61,7 +61,7 @@ def reserve_ports(count: int) -> Iterator[int]:
     The UDP port of the same number is the lock that excludes other test processes.
     """
     while True:
-        first_port = random.randrange(2000, 7000)
+        first_port = random.randrange(12000, 32000)
         with contextlib.ExitStack() as locks:
             try:
                 for port in range(first_port, first_port + count):

@@ -262,8 +262,8 @@ def test_follow_moved_source(cluster: Cluster, client: jovial.Client, table: str
         (description,) = cluster.run_command("collection", "show", name)
         partition = 2 if description["partition"] != 2 else 3
         cluster.run_command("collection", "move", name, "--to", partition)
-        writer.append([("key", "2", 2)], 100)
-        next(it for it in frontiers if it.upper == 100)
+        writer.append([("key", "2", 2)], 100_000)
+        next(it for it in frontiers if it.upper == 100_000)
         assert [row.value for row in client.read(name, timestamp=since).rows] == [b"1"]
         lease.downgrade_holds({name: 50})
         assert next(it for it in frontiers if it.since >= 50).since == 50

@@ -20,7 +20,7 @@ def read_page(name: str, cluster: Cluster) -> str:
 
 def mask_identifiers(text: str) -> list[str]:
     """Hides timestamps and the random numbers of holds."""
-    return re.sub(r'\d{16}|(?<="hold":)\d+', "N", text).splitlines()
+    return re.sub(r'(?<="history_version":)\d+|\d{16}|(?<="hold":)\d+', "N", text).splitlines()
 
 
 @pytest.mark.parametrize("page", ["control-api.md", "session-api.md", "views.md"])

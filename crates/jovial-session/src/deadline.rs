@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use jovial_client::{Client, Error, ErrorKind, MAX_TIMEOUT, Result};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::transport::{find_call_name, get_error_encoder};
+use crate::transport::{find_call_name, get_error_encoder, refuse_call};
 
 const TIMEOUT_HEADER: &str = "grpc-timeout";
 const MAX_DIGIT_COUNT: usize = 8;
@@ -37,9 +37,10 @@ pub async fn enforce_deadline(request: Request, next: Next) -> Response {
     let Some(value) = request.headers().get(TIMEOUT_HEADER) else { return next.run(request).await };
     let encode_error = get_error_encoder(&request);
     let Some(timeout) = value.to_str().ok().and_then(parse_timeout) else {
-        return encode_error(Error::invalid(format!(
+        let error = Error::invalid(format!(
             "{TIMEOUT_HEADER} must be up to {MAX_DIGIT_COUNT} digits and one of H, M, S, m, u and n: value={value:?}"
-        )));
+        ));
+        return refuse_call(request, error).await;
     };
     let is_query = find_call_name(request.uri().path()).is_none_or(|it| QUERY_CALLS.contains(&it));
     let kind = if is_query { ErrorKind::Unavailable } else { ErrorKind::Indeterminate };

@@ -135,7 +135,7 @@ impl ConnectionServer {
 }
 
 /// Discards a short body first, since some HTTP/2 clients fail on a response that precedes its end.
-async fn refuse_call(request: Request, error: jovial_client::Error) -> Response {
+pub async fn refuse_call(request: Request, error: jovial_client::Error) -> Response {
     let encode_error = get_error_encoder(&request);
     let mut body = request.into_body();
     let discard = async { while let Some(Ok(_)) = body.frame().await {} };

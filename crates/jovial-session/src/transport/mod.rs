@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 pub use self::accounting::{find_call_name, iter_call_names};
 pub use self::admission::get_error_encoder;
 use self::connection::ConnectionServer;
+pub use self::connection::refuse_call;
 use crate::budget::Budget;
 use crate::limits::MAX_CONNECTIONS;
 use crate::session::Session;
