@@ -95,30 +95,6 @@ fn commit_lines_and_read_each_timestamp() {
 }
 
 #[test]
-fn report_every_line_that_commits_concurrently() {
-    let cluster = TestCluster::start(1);
-    cluster.run(&["collection", "create", "a/t"]);
-    let stale =
-        json!([{"table": "a/t", "read_timestamp": cluster.commit_row("a/t", "first", "") - 1}]);
-    let lines = (1..=2000).map(|number| {
-        let writes = json!([{"table": "a/t", "key": number.to_string(), "value": ""}]);
-        let preconditions = if number == 100 { stale.clone() } else { json!([]) };
-        format!("{}\n", json!({"writes": writes, "preconditions": preconditions}))
-    });
-    let finished =
-        cluster.run_with_input(&["commit", "--concurrency=16"], lines.collect::<String>());
-    assert!(finished.expect_error("conflict").starts_with("line 100: "));
-
-    let outcomes = finished.get_lines();
-    let later_lines = outcomes[99..outcomes.len() - 1].iter().map(|line| get_number(line, "line"));
-    let mut expected: Vec<_> = (1..100).chain(later_lines).map(|it| it.to_string()).collect();
-    assert!(expected.len() < 100 + 16, "{outcomes:?}");
-    expected.push("first".into());
-    expected.sort();
-    assert_eq!(cluster.read_keys("a/t"), expected);
-}
-
-#[test]
 fn stop_commit_at_first_bad_line() {
     let cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);

@@ -52,6 +52,11 @@ pub enum Command {
         #[arg(required = true, value_name = "TENANT/NAME")]
         names: Vec<String>,
     },
+    /// Remove every row of tables, in one transaction
+    Truncate {
+        #[arg(required = true, value_name = "TENANT/NAME")]
+        names: Vec<String>,
+    },
     /// Move collections to another partition
     Move(node::MoveArgs),
     /// Set how long a collection's history stays readable without a hold
@@ -157,6 +162,15 @@ impl Command {
                         format_args!("dropped {collection}"),
                     )?;
                 }
+            }
+            Self::Truncate { names } => {
+                let tables = client.resolve_collections(&names).await?;
+                let lease = client.open_lease(super::build_lease_options("collection")).await?;
+                let mut transaction = lease.begin_transaction();
+                tables.iter().for_each(|table| transaction.truncate(table));
+                let timestamp = transaction.commit().await?;
+                let record = json!({"timestamp": timestamp});
+                output.print(&record, format_args!("truncated at {timestamp}"))?;
             }
             Self::Move(arguments) => node::move_collections(client, output, arguments).await?,
             Self::SetRetention { name, retention } => {

@@ -1,38 +1,59 @@
 //! The `commit` and `elect` commands.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
-use std::future::ready;
 use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::Context;
+use bytes::Bytes;
 use clap::Args;
-use futures::StreamExt;
+use futures::FutureExt;
 use jovial_client::{
-    Client, Collection, Error, ErrorKind, KeyRange, Lease, LeaseState, Timestamp, Transaction,
+    Client, Collection, Error, ErrorKind, KeyRange, Lease, LeaseState, OrderedStream,
+    PendingCommit, StreamOptions, Timestamp, Transaction,
 };
-use jovial_services::CancellationToken;
+use serde::Serialize;
 use serde_json::json;
-use tokio::sync::{Semaphore, mpsc};
 
 use super::LeaseArguments;
-use super::input::{Piece, Pieces, spawn_parser};
-use crate::output::{Output, get_failure_kind};
+use super::input::{Change, Piece, Pieces, Requirement, Write, spawn_parser};
+use super::resumption::{Digest, Resumption};
+use crate::output::Output;
 use crate::runtime::catch_stop_signals;
 
 #[derive(Debug, Args)]
 #[command(after_help = r#"Each line is a transaction. `diff` defaults to 1, and -1 retracts a row:
   {"writes": [{"table": "acme/orders", "key": "1001", "value": "paid", "diff": 1}]}
-The command prints each timestamp, and stops at the first failure."#)]
+A write may instead have an "op" of "upsert", "delete" or "truncate".
+The lines commit in order, without waiting for each other. The command prints each timestamp, and
+stops at the first failure."#)]
 pub struct CommitArguments {
     /// The input [default: standard input]
     file: Option<PathBuf>,
-    /// How many lines may commit at once. Above 1, their timestamps are in any order, and lines
-    /// after a failed one may have committed
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
-    concurrency: u16,
+    #[command(flatten)]
+    stream: StreamArguments,
+    /// Has no effect. Scripts for 0.5.0 may pass it
+    #[arg(long, hide = true, value_name = "COUNT")]
+    concurrency: Option<u16>,
+}
+
+#[derive(Debug, Args)]
+struct StreamArguments {
+    /// Count the committed transactions in this table, skip those of the input that it has counted,
+    /// and fence the previous writer
+    #[arg(long, value_name = "TENANT/NAME")]
+    stream: Option<String>,
+    /// How many of the stream's transactions precede the input
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "stream")]
+    input_position: u64,
+    /// Continue the stream although a forced recovery or a restore may have lost some of its
+    /// transactions
+    #[arg(long, requires = "stream")]
+    accept_loss: bool,
+    /// Let consecutive lines commit at one timestamp
+    #[arg(long)]
+    merge: bool,
 }
 
 impl CommitArguments {
@@ -44,8 +65,17 @@ impl CommitArguments {
             ),
         };
         let lease = client.open_lease(super::build_lease_options("commit")).await?;
-        commit_input(&lease, pieces, self.concurrency.into(), output, std::future::pending()).await
+        let result =
+            commit_input(&lease, self.stream, pieces, output, std::future::pending()).await;
+        close_lease(&lease).await;
+        result
     }
+}
+
+/// The task of a dropped stream has a clone of `lease`, so the process may exit before the last
+/// clone is dropped. If this call fails, `lease` expires.
+async fn close_lease(lease: &Lease) {
+    let _ = tokio::time::timeout(super::CLEANUP_TIMEOUT, lease.close()).await;
 }
 
 #[derive(Debug, Args)]
@@ -54,20 +84,35 @@ pub struct ElectArguments {
     role: String,
     #[command(flatten)]
     lease: LeaseArguments,
+    #[command(flatten)]
+    stream: StreamArguments,
 }
 
 impl ElectArguments {
     /// Resigns at the end of the input, or on SIGINT or SIGTERM.
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let mut stop = pin!(catch_stop_signals()?);
-        let election = self.lease.open_lease(client, "elect").await?.open_election(&self.role);
+        let stop = catch_stop_signals()?;
+        let lease = self.lease.open_lease(client, "elect").await?;
+        let result = self.lead_role(&lease, output, stop).await;
+        close_lease(&lease).await;
+        result
+    }
+
+    async fn lead_role(
+        self,
+        lease: &Lease,
+        output: Output,
+        stop: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let (election, mut stop) = (lease.open_election(&self.role), pin!(stop));
         let leadership = tokio::select! {
             leadership = election.campaign() => leadership?,
             () = &mut stop => return Ok(()),
         };
         let (role, epoch) = (&self.role, leadership.epoch());
         output.print(&json!({"epoch": epoch}), format_args!("leading {role} in epoch {epoch}"))?;
-        commit_input(&leadership, spawn_parser(std::io::stdin()), 1, output, stop).await?;
+        commit_input(&leadership, self.stream, spawn_parser(std::io::stdin()), output, stop)
+            .await?;
         if leadership.state() == LeaseState::Fenced {
             return Err(Error::new(
                 ErrorKind::Fenced,
@@ -79,152 +124,228 @@ impl ElectArguments {
     }
 }
 
-/// Commits each transaction of `pieces`, up to `concurrency` at once, and prints the timestamps in
-/// the order of the lines. After `stop` or a failure, it starts no commit and awaits those begun.
+/// Commits each transaction of `pieces`, and prints the timestamps. After `stop` or bad input, it
+/// submits no further line and awaits those submitted.
 async fn commit_input(
     lease: &Lease,
-    pieces: Pieces,
-    concurrency: usize,
+    arguments: StreamArguments,
+    mut pieces: Pieces,
     output: Output,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let has_failed = CancellationToken::new();
-    // A line has a permit until it is printed, so a slow reader delays only lines that have not begun.
-    let permits = Semaphore::new(concurrency);
-    let transactions = futures::stream::unfold(pieces, async |mut pieces| {
-        permits.acquire().await.ok()?.forget();
-        Some((read_line(lease, &mut pieces).await.transpose()?, pieces))
-    });
-    let commits = transactions
-        .inspect(|result| {
-            if result.is_err() {
-                has_failed.cancel();
+    let options = StreamOptions {
+        name: arguments.stream,
+        allows_merging: arguments.merge,
+        accepts_loss: false,
+    };
+    let accepts_loss = arguments.accept_loss;
+    let stream = lease.open_stream(StreamOptions { accepts_loss, ..options.clone() }).await?;
+    let position = stream.position().transaction_count;
+    let mut resumption = Resumption::new(stream.position(), arguments.input_position)?;
+    let (pending, repeated_line) = Default::default();
+    let mut committer =
+        Committer { lease, options, stream, position, pending, repeated_line, output };
+    let (mut stop, mut long_line) = (pin!(stop), None);
+    let input_result = loop {
+        let piece = tokio::select! {
+            biased;
+            () = &mut stop => break Ok(()),
+            outcome = wait_for_oldest(&mut committer.pending) => {
+                committer.report_outcomes(outcome).await?;
+                continue;
             }
-        })
-        .take_until(stop)
-        .take_until(has_failed.cancelled())
-        .map(async |result| {
-            let line: Line = result?;
-            let line_number = line.number;
-            let timestamp = line.commit(lease).await.inspect_err(|_| has_failed.cancel());
-            anyhow::Ok((line_number, timestamp.with_context(|| format!("line {line_number}"))?))
-        });
-    let (sender, outcomes) = mpsc::unbounded_channel();
-    let run_commits = commits.buffered(concurrency).for_each(move |outcome| {
-        let _ = sender.send(outcome);
-        ready(())
-    });
-    tokio::join!(run_commits, report_outcomes(outcomes, output, &permits, &has_failed)).1
-}
-
-/// Prints each line number's timestamp, and then adds a permit. Returns the worst failure.
-async fn report_outcomes(
-    mut outcomes: mpsc::UnboundedReceiver<anyhow::Result<(u64, Timestamp)>>,
-    output: Output,
-    permits: &Semaphore,
-    has_failed: &CancellationToken,
-) -> anyhow::Result<()> {
-    let mut first_error = None;
-    while let Some(outcome) = outcomes.recv().await {
-        let follows_error = first_error.is_some();
-        let print = move || {
-            let (line_number, timestamp) = outcome?;
-            let printed = match follows_error {
-                false => output.print(
-                    &json!({"timestamp": timestamp}),
-                    format_args!("committed at {timestamp}"),
-                ),
-                true => output.print(
-                    &json!({"line": line_number, "timestamp": timestamp}),
-                    format_args!("committed line {line_number} at {timestamp}"),
-                ),
-            };
-            printed.with_context(|| format!("line {line_number} committed at {timestamp}"))
+            piece = pieces.recv() => match piece {
+                Some(Ok(piece)) => piece,
+                Some(Err(error)) => break Err(error),
+                None => break resumption.check_end().map_err(Into::into),
+            },
         };
-        let result = tokio::task::spawn_blocking(print).await?;
-        permits.add_permits(1);
-        let Err(error) = result else { continue };
-        has_failed.cancel();
-        // The output lists what committed, so only an unknown outcome is worse than the first error.
-        let is_unknown =
-            |error: &anyhow::Error| get_failure_kind(error) == ErrorKind::Indeterminate;
-        first_error = Some(match first_error {
-            None => error,
-            Some(first) if is_unknown(&error) && !is_unknown(&first) => {
-                error.context(format!("{first:#}; and later"))
-            }
-            Some(first) => {
-                tracing::warn!("{error:#}");
-                first
-            }
-        });
-    }
-    first_error.map_or(Ok(()), Err)
+        let line_number = piece.line_number;
+        let result = if resumption.is_skipping() {
+            resumption.skip_piece(&piece)
+        } else if piece.is_last && long_line.is_none() {
+            committer.submit_short_line(piece).await
+        } else {
+            // It cannot be repeated, so it must not fail for an earlier line's stale name.
+            committer.report_pending().await?;
+            committer.add_to_long_line(&mut long_line, &piece).await
+        };
+        if let Err(error) = result {
+            break Err(error).with_context(|| format!("line {line_number}"));
+        }
+    };
+    committer.report_pending().await?;
+    input_result
 }
 
-/// The transaction of one input line.
-struct Line {
+/// A line that is submitted, and whose outcome is not printed yet.
+struct PendingLine {
     number: u64,
-    transaction: Transaction,
+    commit: PendingCommit,
     /// The whole line, if it is one piece. Its names were then resolved from the cache.
     only_piece: Option<Piece>,
 }
 
-impl Line {
-    /// Repeats the line once if a cached name was stale, which the failed commit has evicted.
-    async fn commit(self, lease: &Lease) -> jovial_client::Result<Timestamp> {
-        match (self.transaction.commit().await, self.only_piece) {
-            (Err(error), Some(piece)) if error.kind == ErrorKind::NotFound => {
-                build_transaction(lease, &piece).await?.commit().await
-            }
-            (result, _) => result,
-        }
+/// Never returns if there is no line.
+async fn wait_for_oldest(lines: &mut VecDeque<PendingLine>) -> jovial_client::Result<Timestamp> {
+    match lines.front_mut() {
+        Some(line) => (&mut line.commit).await,
+        None => std::future::pending().await,
     }
 }
 
-/// Returns `None` at the end of the input.
-async fn read_line(lease: &Lease, pieces: &mut Pieces) -> anyhow::Result<Option<Line>> {
-    let (mut transaction, mut tables) = (lease.begin_transaction(), HashMap::new());
-    while let Some(piece) = pieces.recv().await.transpose()? {
+/// A line of several pieces, of which some have been read.
+struct LongLine {
+    transaction: Transaction,
+    tables: HashMap<String, Collection>,
+    digest: Digest,
+}
+
+#[derive(Serialize)]
+struct Committed {
+    timestamp: Timestamp,
+}
+
+struct Committer<'a> {
+    lease: &'a Lease,
+    options: StreamOptions,
+    stream: OrderedStream,
+    /// The stream's transactions that precede `pending`.
+    position: u64,
+    pending: VecDeque<PendingLine>,
+    /// The latest line that was repeated for a stale name.
+    repeated_line: u64,
+    output: Output,
+}
+
+impl Committer<'_> {
+    async fn submit_short_line(&mut self, piece: Piece) -> jovial_client::Result<()> {
+        let tables = self.lease.client().resolve_collections(&list_names(&piece)).await?;
+        let mut transaction = self.lease.begin_transaction();
+        add_piece(&mut transaction, &piece, tables.iter());
+        let token = match self.options.name {
+            Some(_) => Digest::default().add_piece(&piece).to_token(),
+            None => Bytes::new(),
+        };
+        let commit = self.stream.submit_with_token(transaction, token).await;
         let number = piece.line_number;
-        let get_context = || format!("line {number}");
-        if piece.is_last && tables.is_empty() {
-            let transaction = build_transaction(lease, &piece).await.with_context(get_context)?;
-            return Ok(Some(Line { number, transaction, only_piece: Some(piece) }));
+        self.pending.push_back(PendingLine { number, commit, only_piece: Some(piece) });
+        Ok(())
+    }
+
+    /// Checks each name when it first appears, since the line cannot be repeated.
+    async fn add_to_long_line(
+        &mut self,
+        line: &mut Option<LongLine>,
+        piece: &Piece,
+    ) -> jovial_client::Result<()> {
+        let LongLine { transaction, tables, digest } = line.get_or_insert_with(|| LongLine {
+            transaction: self.lease.begin_transaction(),
+            tables: HashMap::new(),
+            digest: Digest::default(),
+        });
+        let token = digest.add_piece(piece).to_token();
+        let names = list_names(piece);
+        let mut new_names: Vec<_> =
+            names.iter().copied().filter(|name| !tables.contains_key(*name)).collect();
+        new_names.sort_unstable();
+        new_names.dedup();
+        let resolved = self.lease.client().resolve_current_collections(&new_names).await?;
+        tables.extend(new_names.into_iter().map(str::to_owned).zip(resolved));
+        add_piece(transaction, piece, names.iter().map(|name| &tables[*name]));
+        transaction.stage().await?;
+        if let Some(line) = line.take_if(|_| piece.is_last) {
+            let commit = self.stream.submit_with_token(line.transaction, token).await;
+            let number = piece.line_number;
+            self.pending.push_back(PendingLine { number, commit, only_piece: None });
         }
-        let staged = stage_piece(lease.client(), &mut transaction, &mut tables, &piece).await;
-        staged.with_context(get_context)?;
-        if piece.is_last {
-            return Ok(Some(Line { number, transaction, only_piece: None }));
+        Ok(())
+    }
+
+    async fn report_pending(&mut self) -> anyhow::Result<()> {
+        while !self.pending.is_empty() {
+            let outcome = wait_for_oldest(&mut self.pending).await;
+            self.report_outcomes(outcome).await?;
+        }
+        Ok(())
+    }
+
+    /// Prints `oldest`, which is the outcome of the oldest line, and the others that are known.
+    async fn report_outcomes(
+        &mut self,
+        oldest: jovial_client::Result<Timestamp>,
+    ) -> anyhow::Result<()> {
+        let (mut records, mut outcome, first_line) =
+            (Vec::new(), Some(oldest), self.pending[0].number);
+        while let Some(Ok(timestamp)) = outcome {
+            records.push(Committed { timestamp });
+            self.pending.pop_front();
+            self.position += 1;
+            outcome = self.pending.front_mut().and_then(|line| (&mut line.commit).now_or_never());
+        }
+        let to_text = |record: &&Committed| format!("committed at {}", record.timestamp);
+        self.output.print_lines(&records, to_text).with_context(|| {
+            format!(
+                "line {first_line} committed at {}, and later lines may have",
+                records[0].timestamp
+            )
+        })?;
+        match outcome {
+            Some(Err(error)) => self.handle_failure(error).await,
+            _ => Ok(()),
         }
     }
-    Ok(None)
-}
 
-async fn build_transaction(lease: &Lease, piece: &Piece) -> jovial_client::Result<Transaction> {
-    let tables = lease.client().resolve_collections(&list_names(piece)).await?;
-    let mut transaction = lease.begin_transaction();
-    add_piece(&mut transaction, piece, tables.iter());
-    Ok(transaction)
-}
+    /// Handles the failure of the oldest line, which has ended the stream.
+    async fn handle_failure(&mut self, error: Error) -> anyhow::Result<()> {
+        let mut lines = std::mem::take(&mut self.pending);
+        let first = lines[0].number;
+        // The failed commit has evicted the stale name from the cache.
+        if error.kind == ErrorKind::NotFound
+            && lines[0].only_piece.is_some()
+            && std::mem::replace(&mut self.repeated_line, first) != first
+        {
+            self.reopen_stream(error).await.with_context(|| format!("line {first}"))?;
+            for piece in lines.into_iter().map_while(|line| line.only_piece) {
+                let line_number = piece.line_number;
+                if let Err(error) = self.submit_short_line(piece).await {
+                    Box::pin(self.report_pending()).await?;
+                    return Err(error).with_context(|| format!("line {line_number}"));
+                }
+            }
+            return Ok(());
+        }
+        let mut last = first;
+        for line in lines.drain(1..).filter(|_| error.kind == ErrorKind::Indeterminate) {
+            match line.commit.await {
+                Err(error) if error.kind == ErrorKind::Indeterminate => last = line.number,
+                _ => break,
+            }
+        }
+        Err(error).context(match last == first {
+            true => format!("line {first}"),
+            false => format!("lines {first} to {last} are in doubt, and commit only as a prefix"),
+        })
+    }
 
-/// A line of several pieces cannot be repeated, so each of its names is checked when it first
-/// appears. `tables` has those of the earlier pieces.
-async fn stage_piece(
-    client: &Client,
-    transaction: &mut Transaction,
-    tables: &mut HashMap<String, Collection>,
-    piece: &Piece,
-) -> jovial_client::Result<()> {
-    let names = list_names(piece);
-    let mut new_names: Vec<_> =
-        names.iter().copied().filter(|name| !tables.contains_key(*name)).collect();
-    new_names.sort_unstable();
-    new_names.dedup();
-    let resolved = client.resolve_current_collections(&new_names).await?;
-    tables.extend(new_names.into_iter().map(str::to_owned).zip(resolved));
-    add_piece(transaction, piece, names.iter().map(|name| &tables[*name]));
-    transaction.stage().await
+    /// Returns `cause` if the stream's own table is gone.
+    async fn reopen_stream(&mut self, cause: Error) -> jovial_client::Result<()> {
+        if let Some(name) = &self.options.name {
+            let client = self.lease.client();
+            let table = client.resolve_current_collections(&[name]).await?.swap_remove(0);
+            if Some(client.describe_collection(&table).await?.metadata_version)
+                != self.stream.epoch()
+            {
+                return Err(cause);
+            }
+        }
+        self.stream = self.lease.open_stream(self.options.clone()).await?;
+        if self.options.name.is_some() && self.stream.position().transaction_count != self.position
+        {
+            return Err(Error::new(ErrorKind::Fenced, "another writer has continued the stream"));
+        }
+        Ok(())
+    }
 }
 
 /// Returns the table of each write, and then that of each precondition.
@@ -239,12 +360,24 @@ fn add_piece<'a>(
     piece: &Piece,
     mut tables: impl Iterator<Item = &'a Collection>,
 ) {
-    for (write, table) in piece.writes.iter().zip(&mut tables) {
-        transaction.write(table, &write.key, &write.value, write.diff);
+    for (Write { key, change, .. }, table) in piece.writes.iter().zip(&mut tables) {
+        match change {
+            Change::Write { value, diff } => transaction.write(table, key, value, *diff),
+            Change::Upsert { value } => transaction.upsert(table, key, value),
+            Change::Delete => transaction.delete(table, key),
+            Change::Truncate => transaction.truncate(table),
+        }
     }
     for (condition, table) in piece.preconditions.iter().zip(tables) {
-        let range = condition.key.clone().map_or_else(KeyRange::all, KeyRange::single);
-        let table = table.with_history_version(condition.history_version);
-        transaction.require_unchanged(&table, range, condition.read_timestamp);
+        match &condition.requirement {
+            Requirement::Unchanged { key, read_timestamp, history_version } => {
+                let range = key.clone().map_or_else(KeyRange::all, KeyRange::single);
+                let table = table.with_history_version(*history_version);
+                transaction.require_unchanged(&table, range, *read_timestamp);
+            }
+            Requirement::Value { key, value } => {
+                transaction.require_value(table, key, value.as_deref())
+            }
+        }
     }
 }

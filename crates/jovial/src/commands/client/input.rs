@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use jovial_api::json::{optional_text, text};
+use jovial_api::json::{non_null, non_null_text, optional_text};
 use jovial_backup::TextReader;
 use jovial_client::Timestamp;
 use jovial_client::limits::{MAX_FRAME_BYTES, MAX_ROW_BYTES};
@@ -21,35 +21,127 @@ use tokio::sync::mpsc;
 const PIECE_BYTES: usize = 256 << 10;
 /// The most input for one piece. It has room for the largest row with every byte escaped.
 const MAX_PIECE_BYTES: usize = MAX_FRAME_BYTES;
+/// With fewer, the parser would sleep and wake for nearly every short line.
+const QUEUED_PIECE_COUNT: usize = 32;
 const _: () = assert!(PIECE_BYTES + 6 * MAX_ROW_BYTES < MAX_PIECE_BYTES);
 
 #[derive(Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "WriteFields")]
 pub struct Write {
     pub table: String,
-    #[serde(with = "text")]
+    /// Empty for a truncation.
     pub key: Bytes,
-    #[serde(with = "text")]
-    pub value: Bytes,
-    #[serde(default = "get_default_diff")]
-    pub diff: i64,
+    pub change: Change,
 }
 
-fn get_default_diff() -> i64 {
-    1
+#[derive(Debug, PartialEq)]
+pub enum Change {
+    Write { value: Bytes, diff: i64 },
+    Upsert { value: Bytes },
+    Delete,
+    Truncate,
 }
 
-/// Requires that `key`, or the whole table, has no update above `read_timestamp`.
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Operation {
+    #[default]
+    Write,
+    Upsert,
+    Delete,
+    Truncate,
+}
+
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct WriteFields {
+    table: String,
+    #[serde(default)]
+    op: Operation,
+    #[serde(default, with = "non_null_text")]
+    key: Option<Bytes>,
+    #[serde(default, with = "non_null_text")]
+    value: Option<Bytes>,
+    #[serde(default, with = "non_null")]
+    diff: Option<i64>,
+}
+
+impl TryFrom<WriteFields> for Write {
+    type Error = &'static str;
+
+    fn try_from(
+        WriteFields { table, op, key, value, diff }: WriteFields,
+    ) -> Result<Self, Self::Error> {
+        let change = match (op, &key, value, diff) {
+            (Operation::Truncate, None, None, None) => Change::Truncate,
+            (Operation::Truncate, ..) => {
+                return Err("a truncation takes no `key`, `value` or `diff`");
+            }
+            (_, None, ..) => return Err("missing field `key`"),
+            (Operation::Delete, _, None, None) => Change::Delete,
+            (Operation::Delete, ..) => return Err("a delete takes no `value` or `diff`"),
+            (_, _, None, _) => return Err("missing field `value`"),
+            (Operation::Upsert, _, Some(value), None) => Change::Upsert { value },
+            (Operation::Upsert, ..) => return Err("an upsert takes no `diff`"),
+            (Operation::Write, _, Some(value), diff) => {
+                Change::Write { value, diff: diff.unwrap_or(1) }
+            }
+        };
+        Ok(Self { table, key: key.unwrap_or_default(), change })
+    }
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(try_from = "PreconditionFields")]
 pub struct Precondition {
     pub table: String,
+    pub requirement: Requirement,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Requirement {
+    /// `key`, or the whole table, has no update above `read_timestamp`.
+    Unchanged { key: Option<Bytes>, read_timestamp: Timestamp, history_version: Option<u64> },
+    /// `key` has one row with `value`, or no row.
+    Value { key: Bytes, value: Option<Bytes> },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PreconditionFields {
+    table: String,
     #[serde(default, with = "optional_text")]
-    pub key: Option<Bytes>,
-    pub read_timestamp: Timestamp,
+    key: Option<Bytes>,
+    read_timestamp: Option<Timestamp>,
     /// The one that came with `read_timestamp` for this name, if any did.
+    history_version: Option<u64>,
+    #[serde(default, with = "optional_text")]
+    value: Option<Bytes>,
     #[serde(default)]
-    pub history_version: Option<u64>,
+    absent: bool,
+}
+
+impl TryFrom<PreconditionFields> for Precondition {
+    type Error = &'static str;
+
+    fn try_from(fields: PreconditionFields) -> Result<Self, Self::Error> {
+        let PreconditionFields { table, key, read_timestamp, history_version, value, absent } =
+            fields;
+        let requirement = match (read_timestamp, value, absent) {
+            (Some(read_timestamp), None, false) => {
+                Requirement::Unchanged { key, read_timestamp, history_version }
+            }
+            (None, value @ Some(_), false) | (None, value @ None, true) => {
+                Requirement::Value { key: key.ok_or("missing field `key`")?, value }
+            }
+            _ => {
+                return Err(
+                    "a precondition needs exactly one of `read_timestamp`, `value` and `absent`",
+                );
+            }
+        };
+        Ok(Self { table, requirement })
+    }
 }
 
 /// A part of one transaction.
@@ -66,7 +158,7 @@ pub type Pieces = mpsc::Receiver<anyhow::Result<Piece>>;
 
 /// Parses `input` on a thread, slightly ahead of the receiver. An error is the last item.
 pub fn spawn_parser(input: impl Read + Send + 'static) -> Pieces {
-    let (sender, receiver) = mpsc::channel(2);
+    let (sender, receiver) = mpsc::channel(QUEUED_PIECE_COUNT);
     std::thread::spawn(move || {
         if let Err(error) = parse_lines(&mut TextReader::new(input), &sender) {
             let _ = sender.blocking_send(Err(error));
@@ -228,8 +320,7 @@ mod tests {
             writes: vec![Write {
                 table: "a/b".into(),
                 key: "ключ".into(),
-                value: "值".into(),
-                diff: 1,
+                change: Change::Write { value: "值".into(), diff: 1 },
             }],
             preconditions: Vec::new(),
             is_last: true,
@@ -265,6 +356,9 @@ mod tests {
             ("{}", "missing field `writes`"),
             (r#"{"writes": [{"table": "a/b", "key": "k"}]}"#, "missing field `value`"),
             (r#"{"writes": [{"table": "a/b", "key": 1, "value": ""}]}"#, "expected a string"),
+            (r#"{"writes": [{"table": "a/b", "op": "truncate", "key": "k"}]}"#, "takes no `key`"),
+            (r#"{"writes": [{"table": "a/b", "op": "delete"}]}"#, "missing field `key`"),
+            (r#"{"writes": [], "preconditions": [{"table": "a/b", "key": "k"}]}"#, "exactly one"),
             (&oversized, "too large"),
         ] {
             let message = parse(format!("\n{line}")).unwrap_err();

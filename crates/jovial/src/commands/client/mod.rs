@@ -7,6 +7,7 @@ mod hold;
 mod input;
 mod operator;
 mod read;
+mod resumption;
 mod status;
 
 use clap::{Args, CommandFactory, Subcommand};
