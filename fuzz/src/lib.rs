@@ -33,7 +33,8 @@ pub fn build_frame(payload: &[u8]) -> Vec<u8> {
     [&fields, &crc32fast::hash(&fields).to_le_bytes()[..], payload].concat()
 }
 
-/// Returns what each side of a connection sends first, with `payload` in its frame.
-pub fn build_handshake(payload: &[u8]) -> Vec<u8> {
-    [b"JOVL", &jovial_proto::WIRE_VERSION.to_le_bytes()[..], &build_frame(payload)].concat()
+/// Returns what each side of a connection sends first, with `message` in the latest version.
+pub fn build_handshake(message: &[u8]) -> Vec<u8> {
+    let greeting = ("", [0_u8; 4], &[(jovial_types::ClusterVersion::LATEST, message)][..]);
+    [&b"JOVL\x05\0\0\0"[..], &build_frame(&postcard::to_stdvec(&greeting).unwrap())].concat()
 }

@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::io;
 
 use bytes::{BufMut, BytesMut};
+use jovial_types::schema::Converter;
 use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,18 +24,35 @@ const MAX_EXPANSION: usize = 4;
 pub(crate) fn encode_frame<T: Serialize + ?Sized>(
     frame: &T,
     frame_index: u32,
+    downgrade: Option<&Converter>,
     buffer: &mut BytesMut,
-) -> usize {
+) -> io::Result<usize> {
+    let converted = downgrade.map(|converter| convert_frame(frame, converter)).transpose()?;
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    postcard::to_io(frame, BufMut::writer(&mut *buffer)).expect("frames are serializable");
+    match converted {
+        Some(payload) => buffer.extend_from_slice(&payload),
+        None => drop(
+            postcard::to_io(frame, BufMut::writer(&mut *buffer)).expect("frames are serializable"),
+        ),
+    }
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     let payload_bytes = u32::try_from(payload.len()).expect("frames are below 4 GiB");
     header[..4].copy_from_slice(&payload_bytes.to_le_bytes());
     header[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
     let header_checksum = crc32fast::hash(&header[..8]) ^ frame_index;
     header[8..].copy_from_slice(&header_checksum.to_le_bytes());
-    buffer.len() - start
+    Ok(buffer.len() - start)
+}
+
+#[cold]
+fn convert_frame<T: Serialize + ?Sized>(frame: &T, downgrade: &Converter) -> io::Result<Vec<u8>> {
+    let payload = postcard::to_stdvec(frame).expect("frames are serializable");
+    downgrade.convert(&payload).map_err(|error| {
+        tracing::warn!(%error, "cannot send a frame to a process of an earlier release");
+        let message = format!("the other process runs an earlier release: {error}");
+        io::Error::new(io::ErrorKind::Unsupported, message)
+    })
 }
 
 /// A header whose checksum and length are valid.
@@ -63,8 +81,19 @@ impl Header {
         Ok(Self { payload_bytes, payload_checksum: read_field(1), max_decoded_bytes })
     }
 
-    pub fn decode_payload<T: DeserializeOwned>(&self, payload: &[u8]) -> io::Result<T> {
+    pub fn decode_payload<T: DeserializeOwned>(
+        &self,
+        payload: &[u8],
+        upgrade: Option<&Converter>,
+    ) -> io::Result<T> {
         verify_checksum("payload", payload, self.payload_checksum)?;
+        let describe = |reason: &dyn std::fmt::Display| {
+            let frame_bytes = self.payload_bytes;
+            describe_invalid_frame(format!("malformed frame: frame_bytes={frame_bytes}: {reason}"))
+        };
+        let converted = upgrade.map(|converter| converter.convert(payload)).transpose();
+        let converted = converted.map_err(|error| describe(&error))?;
+        let payload = converted.as_deref().unwrap_or(payload);
         let (decoded_bytes, limit) = (Cell::new(0), self.max_decoded_bytes);
         let input =
             BoundedInput { input: Slice::new(payload), decoded_bytes: &decoded_bytes, limit };
@@ -78,8 +107,7 @@ impl Header {
             }
             Err(error) => error.to_string(),
         };
-        let frame_bytes = payload.len();
-        Err(describe_invalid_frame(format!("malformed frame: frame_bytes={frame_bytes}: {reason}")))
+        Err(describe(&reason))
     }
 }
 
@@ -151,12 +179,12 @@ mod tests {
         let (header, payload) = bytes.split_first_chunk().unwrap();
         let header = Header::parse(header, 0, max_frame_bytes)?;
         assert_eq!(header.payload_bytes, payload.len(), "a corrupt length was accepted");
-        header.decode_payload(payload)
+        header.decode_payload(payload, None)
     }
 
     fn encode_value(value: &impl Serialize) -> BytesMut {
         let mut buffer = BytesMut::new();
-        encode_frame(value, 0, &mut buffer);
+        encode_frame(value, 0, None, &mut buffer).unwrap();
         buffer
     }
 
@@ -170,6 +198,34 @@ mod tests {
             let error = decode_frame::<String>(&corrupt, usize::MAX).unwrap_err();
             assert!(error.to_string().starts_with("corrupt frame"), "{error}");
         }
+    }
+
+    #[test]
+    fn convert_frames_of_an_earlier_version() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct Earlier {
+            id: u64,
+        }
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct Latest {
+            priority: u8,
+            id: u64,
+        }
+        let earlier = jovial_types::schema::Tracer::default().add_root::<Earlier>("Frame").finish();
+        let latest = jovial_types::schema::Tracer::default().add_root::<Latest>("Frame").finish();
+        let [upgrade, downgrade] = [(&earlier, &latest), (&latest, &earlier)]
+            .map(|(from, to)| Converter::new("Frame", from, to, &[]).unwrap());
+        let mut buffer = BytesMut::new();
+        let mut encode = |frame| encode_frame(&frame, 0, Some(&downgrade), &mut buffer);
+        assert_eq!(
+            encode(Latest { priority: 1, id: 6 }).unwrap_err().kind(),
+            io::ErrorKind::Unsupported
+        );
+        encode(Latest { priority: 0, id: 7 }).unwrap();
+        assert_eq!(buffer, encode_value(&Earlier { id: 7 }));
+        let (header, payload) = buffer.split_first_chunk().unwrap();
+        let frame = Header::parse(header, 0, 100).unwrap().decode_payload(payload, Some(&upgrade));
+        assert_eq!(frame.ok(), Some(Latest { priority: 0, id: 7 }));
     }
 
     #[test]

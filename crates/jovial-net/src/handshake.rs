@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use jovial_proto::WIRE_VERSION;
 use jovial_types::{Error, ErrorKind, NodeId, Result};
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
@@ -19,11 +18,14 @@ use crate::frame::{HEADER_BYTES, Header, encode_frame};
 use crate::principal::read_principal;
 use crate::security::{Credentials, PeerKind};
 use crate::stream::{Stream, Transport};
-use crate::{Connection, Principal, Role, Security};
+use crate::version::{FrameRoots, Greeting};
+use crate::{Connection, Principal, RemoteProcess, Role, Security};
 
-/// Starts each direction, followed by the wire version as a little-endian `u32`.
+/// Starts each direction, followed by `HANDSHAKE_VERSION` as a little-endian `u32`, and a [`Greeting`].
 const MAGIC: [u8; 4] = *b"JOVL";
-const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
+/// Releases up to 0.5.0 sent their only wire version here. Later ones negotiate it.
+const HANDSHAKE_VERSION: u32 = 5;
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 8192;
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
@@ -127,9 +129,10 @@ pub(crate) async fn greet(
     if principal.role != *role && principal.role != Role::Local {
         return Err(Error::new(ErrorKind::Denied, format!("{principal} is not {description}")));
     }
-    write_handshake(&mut stream, hello).await?;
-    let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
-    Ok((Connection(stream, welcome), welcome))
+    write_handshake(&mut stream, "Hello", hello).await?;
+    let (welcome, remote) = read_handshake::<Result<Welcome>>(&mut stream, "Welcome").await?;
+    let (welcome, roots) = (welcome?, FrameRoots::new(hello.purpose));
+    Ok((Connection { stream, welcome, remote, roots }, welcome))
 }
 
 /// Connects to the monitoring port of a service, under the same rules.
@@ -160,6 +163,7 @@ async fn connect_tls(
 pub struct Incoming {
     pub principal: Principal,
     pub hello: Hello,
+    pub remote: RemoteProcess,
     stream: Stream,
 }
 
@@ -182,14 +186,14 @@ pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Res
     let requires_tls = credentials.is_some();
     let credentials = credentials.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE]);
     let mut stream = accept_tls(transport, security, credentials, &[]).await?;
-    let identity = read_handshake(&mut stream).await.and_then(|hello| match &stream {
+    let identity = read_handshake(&mut stream, "Hello").await.and_then(|hello| match &stream {
         Stream::Left(_) if requires_tls => {
             Err(Error::new(ErrorKind::Denied, "the node requires TLS: pass --tls-dir"))
         }
         _ => Ok((hello, get_peer_principal(&stream)?)),
     });
     match identity {
-        Ok((hello, principal)) => Ok(Incoming { principal, hello, stream }),
+        Ok(((hello, remote), principal)) => Ok(Incoming { principal, hello, remote, stream }),
         Err(error) => {
             send_refusal(stream, &error).await;
             Err(error)
@@ -231,8 +235,9 @@ async fn accept_tls(
 impl Incoming {
     /// Completes the handshake.
     pub async fn welcome(mut self, welcome: Welcome) -> Result<Connection> {
-        write_handshake(&mut self.stream, &Ok::<_, Error>(welcome)).await?;
-        Ok(Connection(self.stream, welcome))
+        write_handshake(&mut self.stream, "Welcome", &Ok::<_, Error>(welcome)).await?;
+        let roots = FrameRoots::new(self.hello.purpose).reverse();
+        Ok(Connection { stream: self.stream, welcome, remote: self.remote, roots })
     }
 
     /// Sends `error` and closes the connection.
@@ -244,7 +249,7 @@ impl Incoming {
 /// Reads until the other side closes, because closing with unread input would reset the
 /// connection and could discard the refusal.
 async fn send_refusal(mut stream: Stream, error: &Error) {
-    if write_handshake(&mut stream, &Err::<Welcome, _>(error)).await.is_ok()
+    if write_handshake(&mut stream, "Welcome", &Err::<Welcome, _>(error)).await.is_ok()
         && stream.shutdown().await.is_ok()
     {
         let _ = tokio::io::copy(&mut stream.take(64 << 10), &mut tokio::io::sink()).await;
@@ -257,20 +262,23 @@ fn get_peer_principal(stream: &Stream) -> Result<Principal> {
     read_principal(certificate.expect("mutual TLS requires a certificate"))
 }
 
+/// `root` is the name of `T` in the schemas.
 pub(crate) async fn write_handshake<T: Serialize>(
     stream: &mut (impl AsyncWrite + Unpin),
-    frame: &T,
+    root: &str,
+    message: &T,
 ) -> Result<()> {
     let mut buffer = BytesMut::from(&MAGIC[..]);
-    buffer.extend_from_slice(&WIRE_VERSION.to_le_bytes());
-    encode_frame(frame, 0, &mut buffer);
+    buffer.extend_from_slice(&HANDSHAKE_VERSION.to_le_bytes());
+    encode_frame(&Greeting::new(root, message), 0, None, &mut buffer).map_err(convert_io_error)?;
     stream.write_all(&buffer).await.map_err(convert_io_error)?;
     stream.flush().await.map_err(convert_io_error)
 }
 
 pub(crate) async fn read_handshake<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
-) -> Result<T> {
+    root: &str,
+) -> Result<(T, RemoteProcess)> {
     let mut preamble = [[0; 4]; 2];
     stream.read_exact(preamble.as_flattened_mut()).await.map_err(convert_io_error)?;
     if preamble[0] != MAGIC {
@@ -278,9 +286,9 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
         return Err(Error::invalid(format!("not the Jovial store protocol: received \"{start}\"")));
     }
     let version = u32::from_le_bytes(preamble[1]);
-    if version != WIRE_VERSION {
+    if version != HANDSHAKE_VERSION {
         return Err(Error::invalid(format!(
-            "unsupported wire version: received={version}, supported={WIRE_VERSION}"
+            "unsupported wire version: received={version}, supported={HANDSHAKE_VERSION}"
         )));
     }
     let read_frame = async {
@@ -289,9 +297,9 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
         let header = Header::parse(&header, 0, MAX_HANDSHAKE_FRAME_BYTES)?;
         let mut payload = vec![0; header.payload_bytes];
         stream.read_exact(&mut payload).await?;
-        header.decode_payload(&payload)
+        header.decode_payload::<Greeting>(&payload, None)
     };
-    read_frame.await.map_err(convert_io_error)
+    read_frame.await.map_err(convert_io_error)?.open(root)
 }
 
 pub(crate) fn convert_io_error(error: io::Error) -> Error {

@@ -1,7 +1,7 @@
 //! Framed, versioned and authenticated connections between clients and store nodes.
 //!
 //! A connection starts with a TLS handshake, unless both sides use plaintext on loopback. Each side
-//! then sends a preamble with the wire version, followed by a [`Hello`] or its answer. All that
+//! then sends a preamble, and a [`Hello`] or its answer in each version that it supports. All that
 //! follows is `postcard` frames, each with a header that has its length and its checksum.
 //!
 //! ```no_run
@@ -33,6 +33,7 @@ mod seeds;
 mod sender;
 mod stream;
 mod ticks;
+mod version;
 
 pub use address_map::{AddressMap, parse_address};
 pub use dial::{connect_to_any, list_socket_addresses, open_socket};
@@ -52,3 +53,4 @@ pub use seeds::SeedAnswers;
 pub use sender::FrameSender;
 pub use stream::{Connection, Transport};
 pub use ticks::get_time_to_next_tick;
+pub use version::{RemoteProcess, check_request_version, check_wire_schema, find_version_error};

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::pin;
 
 use bytes::{Buf, BytesMut};
+use jovial_types::schema::Converter;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
@@ -27,10 +28,16 @@ pub struct FrameReader {
     read_bytes: usize,
     last_frame_bytes: usize,
     next_frame_index: u32,
+    /// Set if the other side has an earlier version.
+    upgrade: Option<&'static Converter>,
 }
 
 impl FrameReader {
-    pub(crate) fn new(stream: ReadHalf, max_frame_bytes: usize) -> Self {
+    pub(crate) fn new(
+        stream: ReadHalf,
+        max_frame_bytes: usize,
+        upgrade: Option<&'static Converter>,
+    ) -> Self {
         let buffer = BytesMut::new();
         Self {
             stream,
@@ -39,6 +46,7 @@ impl FrameReader {
             read_bytes: MIN_READ_BYTES,
             last_frame_bytes: 0,
             next_frame_index: 0,
+            upgrade,
         }
     }
 
@@ -57,7 +65,7 @@ impl FrameReader {
         let Some(header) = self.parse_header()? else { return Ok(None) };
         let frame_bytes = HEADER_BYTES + header.payload_bytes;
         let Some(payload) = self.buffer.get(HEADER_BYTES..frame_bytes) else { return Ok(None) };
-        let frame = header.decode_payload(payload)?;
+        let frame = header.decode_payload(payload, self.upgrade)?;
         self.next_frame_index = self.next_frame_index.wrapping_add(1);
         self.last_frame_bytes = frame_bytes;
         self.buffer.advance(self.last_frame_bytes);
@@ -128,8 +136,8 @@ mod tests {
     #[tokio::test]
     async fn free_large_buffer_while_waiting_for_next_frame() {
         let (near_end, far_end) = tokio::io::duplex(1 << 20);
-        let sender = FrameSender::spawn(Box::new(near_end));
-        let mut reader = FrameReader::new(Box::new(far_end), 1 << 20);
+        let sender = FrameSender::spawn(Box::new(near_end), None);
+        let mut reader = FrameReader::new(Box::new(far_end), 1 << 20, None);
         for byte in 0..3 {
             let frame = vec![byte; 200_000];
             sender.send(&frame).unwrap();

@@ -76,8 +76,9 @@ impl From<RouteFailure> for Error {
 pub async fn open_route(relay: &Multiplexer, address: &str) -> Result<Channel, RouteFailure> {
     let exchange = async {
         let mut channel = relay.open_channel().map_err(convert_io_error)?;
-        write_handshake(&mut channel, &address).await?;
-        let answer: Result<(), RouteFailure> = read_handshake(&mut channel).await?;
+        write_handshake(&mut channel, "Route", &address).await?;
+        let (answer, _): (Result<(), RouteFailure>, _) =
+            read_handshake(&mut channel, "RouteAnswer").await?;
         Ok(answer.map(|()| channel))
     };
     exchange.await.map_err(|error: Error| RouteFailure::Unreachable {
@@ -105,7 +106,7 @@ pub async fn answer_route<F: Future<Output = Result<Channel, RouteFailure>>>(
     channel: &mut Channel,
     open_channel: impl FnOnce(String) -> F,
 ) -> Result<Channel> {
-    let result = open_channel(read_handshake(channel).await?).await;
-    write_handshake(channel, &result.as_ref().map(drop)).await?;
+    let result = open_channel(read_handshake(channel, "Route").await?.0).await;
+    write_handshake(channel, "RouteAnswer", &result.as_ref().map(drop)).await?;
     Ok(result?)
 }

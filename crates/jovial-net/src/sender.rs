@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use jovial_types::schema::Converter;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::AsyncWrite;
@@ -32,6 +33,8 @@ struct SenderHandle(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
+    /// Set if the other side has an earlier version.
+    downgrade: Option<&'static Converter>,
     /// Wakes the writer task.
     work: Notify,
     /// Signals that the queue shrank or the connection closed.
@@ -50,7 +53,7 @@ struct State {
 }
 
 impl FrameSender {
-    pub(crate) fn spawn(stream: WriteHalf) -> Self {
+    pub(crate) fn spawn(stream: WriteHalf, downgrade: Option<&'static Converter>) -> Self {
         let state = State {
             stream: Some(stream),
             buffer: BytesMut::new(),
@@ -59,6 +62,7 @@ impl FrameSender {
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
+            downgrade,
             work: Notify::new(),
             progress: Notify::new(),
             end: Notify::new(),
@@ -71,8 +75,9 @@ impl FrameSender {
         &self.0.0
     }
 
-    /// Queues `frame` and wakes the writer task. Returns the frame's size in bytes, or
-    /// `BrokenPipe` if the connection is closed, in which case none of the frame was sent.
+    /// Queues `frame` and wakes the writer task. Returns the frame's size in bytes. On an error, none
+    /// of it was sent: `BrokenPipe` if the connection is closed, and `Unsupported` if the other side's
+    /// version lacks a part of the frame.
     pub fn send<T: Serialize + ?Sized>(&self, frame: &T) -> io::Result<usize> {
         let frame_bytes = self.enqueue(frame)?;
         self.shared().work.notify_one();
@@ -86,8 +91,10 @@ impl FrameSender {
             return Err(io::Error::new(io::ErrorKind::BrokenPipe, "connection closed"));
         }
         let frame_index = state.next_frame_index;
+        let frame_bytes =
+            encode_frame(frame, frame_index, self.shared().downgrade, &mut state.buffer)?;
         state.next_frame_index = frame_index.wrapping_add(1);
-        Ok(encode_frame(frame, frame_index, &mut state.buffer))
+        Ok(frame_bytes)
     }
 
     /// Writes the queue on the calling thread, which saves waking another one, and leaves what the
@@ -211,7 +218,7 @@ mod tests {
 
     #[tokio::test]
     async fn free_large_buffer_once_it_is_written() {
-        let sender = FrameSender::spawn(Box::new(tokio::io::sink()));
+        let sender = FrameSender::spawn(Box::new(tokio::io::sink()), None);
         sender.enqueue(&vec![0_u8; 100_000]).unwrap();
         assert_eq!(sender.flush(), 0);
         assert!(!sender.shared().state.lock().buffer.try_reclaim(32 << 10));

@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
 use crate::security::MonitoredStream;
-use crate::{Channel, FrameReader, FrameSender, Welcome};
+use crate::version::FrameRoots;
+use crate::{Channel, FrameReader, FrameSender, RemoteProcess, Welcome};
 
 /// A connection whose machine has vanished is closed after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,17 +44,26 @@ impl From<DuplexStream> for Transport {
 }
 
 /// A connection whose handshake is complete.
-pub struct Connection(pub(crate) Stream, pub(crate) Welcome);
+pub struct Connection {
+    pub(crate) stream: Stream,
+    pub(crate) welcome: Welcome,
+    pub(crate) remote: RemoteProcess,
+    pub(crate) roots: FrameRoots,
+}
 
 impl Connection {
     /// Returns the accepting side's answer in the handshake.
     pub fn welcome(&self) -> Welcome {
-        self.1
+        self.welcome
+    }
+
+    pub fn remote(&self) -> &RemoteProcess {
+        &self.remote
     }
 
     /// Returns whether a channel carries the connection, so that it shares its packets.
     pub fn is_relayed(&self) -> bool {
-        let transport = match &self.0 {
+        let transport = match &self.stream {
             Stream::Left(transport) => transport,
             Stream::Right(tls) => tls.inner.get_ref().0,
         };
@@ -62,7 +72,7 @@ impl Connection {
 
     /// Returns `None` if a channel carries the connection.
     fn get_socket(&mut self) -> Option<&mut TcpStream> {
-        let transport = match &mut self.0 {
+        let transport = match &mut self.stream {
             Stream::Left(transport) => transport,
             Stream::Right(tls) => tls.inner.get_mut().0,
         };
@@ -101,7 +111,7 @@ impl Connection {
     /// Returns the two directions, and spawns the task that writes. The reader refuses frames
     /// longer than `max_frame_bytes`. Dropping the reader and every sender closes the connection.
     pub fn split(self, max_frame_bytes: usize) -> (FrameReader, FrameSender) {
-        let (read_half, write_half): (ReadHalf, WriteHalf) = match self.0 {
+        let (read_half, write_half): (ReadHalf, WriteHalf) = match self.stream {
             Stream::Left(Either::Left(socket)) => {
                 let (read_half, write_half) = socket.into_split();
                 (Box::new(read_half), Box::new(write_half))
@@ -111,6 +121,10 @@ impl Connection {
                 (Box::new(read_half), Box::new(write_half))
             }
         };
-        (FrameReader::new(read_half, max_frame_bytes), FrameSender::spawn(write_half))
+        let [upgrade, downgrade] = self.roots.find_converters(&self.remote);
+        (
+            FrameReader::new(read_half, max_frame_bytes, upgrade),
+            FrameSender::spawn(write_half, downgrade),
+        )
     }
 }

@@ -22,7 +22,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub use self::channel::Channel;
-use self::state::{BATCH_BYTES, Frame, MAX_FRAME_BYTES, State};
+pub(crate) use self::state::Frame;
+use self::state::{BATCH_BYTES, MAX_FRAME_BYTES, State};
 use crate::{Connection, FrameReader, FrameSender, get_time_to_next_tick};
 
 /// Well below the time after which a client suspects a silent node.
@@ -56,6 +57,7 @@ impl Multiplexer {
         writer_runtime: &Handle,
     ) -> (Self, Demultiplexer) {
         connection.limit_unsent_bytes(BATCH_BYTES);
+        connection.roots = crate::version::FrameRoots::MULTIPLEXER;
         let (reader, sender) = connection.split(MAX_FRAME_BYTES);
         let multiplexer = Self(Arc::new(Shared {
             state: Mutex::new(State::new(max_channel_count)),
