@@ -13,6 +13,7 @@ mod disk_recovery;
 mod eviction;
 mod explore;
 mod fencing;
+mod forced_recovery;
 mod gateways;
 mod histories;
 mod holds;
