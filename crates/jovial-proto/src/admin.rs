@@ -66,28 +66,36 @@ pub struct LostInterval {
     pub end: Timestamp,
 }
 
-/// A step of the operator's check for transactions that forced recoveries have lost in part.
+/// A step by which the operator's command refuses what forced recoveries cannot vouch for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LossUpdate {
     /// Changes nothing.
     None,
-    /// From here on, refuses reads of the tables that share a commit with one of these intervals.
+    /// From here on, refuses the frozen copies, and the tables with a shared commit in one of these intervals.
     Record(Vec<LostInterval>),
-    /// Every partition has recorded these intervals, so the ones that lost them may serve again.
+    /// Every partition has recorded these intervals, so the ones that lost them refuse all their
+    /// collections, and end their suspension.
     /// A leader proposes it only once its view of the catalog has reached `catalog_version`.
-    /// `last_moved_write` is the maximum of [`PartitionLosses::last_moved_write`] over all partitions.
+    /// Only the log entries of release 0.5.0 use `last_moved_write`.
     Resume { intervals: Vec<LostInterval>, catalog_version: u64, last_moved_write: Timestamp },
-    /// Makes the tables of these names readable with the transactions that they have.
+    /// Ends the refusal of the collections with these names.
     Accept(Vec<String>),
 }
 
-/// A commit on `table` in which the partition of `interval` took part.
+/// A collection that waits for `LossUpdate::Accept` because of the loss of `interval`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SharedCommit {
-    pub table: String,
-    /// Within `interval`.
-    pub timestamp: Timestamp,
+pub struct RefusedCollection {
+    pub name: String,
     pub interval: LostInterval,
+}
+
+/// The collections of one replica that wait for `jovial recover accept`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusalSummary {
+    pub partition: GroupId,
+    pub count: usize,
+    /// Those of the first few.
+    pub names: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,10 +103,8 @@ pub struct PartitionLosses {
     pub partition: GroupId,
     /// Its own, from the oldest to the latest.
     pub intervals: Vec<LostInterval>,
-    /// Those of its tables, for the intervals of the request.
-    pub shared_commits: Vec<SharedCommit>,
-    /// The latest write to any table that has moved out of it, and whose copy it has removed.
-    pub last_moved_write: Timestamp,
+    /// Its own, for the intervals of the request.
+    pub refused: Vec<RefusedCollection>,
 }
 
 /// What one node knows about itself.
@@ -136,10 +142,8 @@ pub struct NodeStatus {
     pub highest_timestamp: Timestamp,
     /// Its partitions that were rebuilt, and wait for the end of `jovial recover quorum`.
     pub suspended_partitions: Vec<GroupId>,
-    /// The number of tables that wait for `jovial recover accept` in the partitions that it leads.
-    pub partial_table_count: usize,
-    /// The names of the first few of those.
-    pub partial_tables: Vec<String>,
+    /// One for each of its replicas that has refused collections.
+    pub refusals: Vec<RefusalSummary>,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     /// Why the node gives up its leaderships, if it does.

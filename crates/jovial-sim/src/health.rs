@@ -130,8 +130,6 @@ impl World {
     /// lost intervals once no partition is suspended.
     pub fn resume_partitions(&mut self) -> Option<Vec<LostInterval>> {
         let losses = self.list_losses(&[])?;
-        let last_moved_write =
-            losses.iter().map(|it| it.last_moved_write).max().unwrap_or_default();
         let intervals = Vec::from_iter(losses.into_iter().flat_map(|it| it.intervals));
         self.update_losses(&LossUpdate::Record(intervals.clone()))?;
         let get_leader_version = |(id, node): (&NodeId, &mut Node)| {
@@ -140,6 +138,7 @@ impl World {
             stats.groups.iter().any(is_led).then_some(stats.catalog_version)
         };
         let catalog_version = self.nodes.iter_mut().filter_map(get_leader_version).max()?;
+        let last_moved_write = Default::default();
         let update =
             LossUpdate::Resume { intervals: intervals.clone(), catalog_version, last_moved_write };
         let is_suspended = self.update_losses(&update)?;

@@ -21,8 +21,8 @@ use crate::write_pressure::describe_pressure;
 
 /// The status is reported without the replicas if a plane takes longer.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most names in `NodeStatus::partial_tables`.
-const MAX_LISTED_TABLES: usize = 5;
+/// The most names in a `RefusalSummary`.
+const MAX_REFUSED_NAMES: usize = 5;
 
 pub async fn handle_admin_request(
     node: &Arc<Node>,
@@ -157,8 +157,8 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
     status.highest_timestamp = member.planes.inspect(get_highest_timestamp).await;
     status.suspended_partitions = member.planes.inspect(list_suspended_partitions).await;
-    (status.partial_table_count, status.partial_tables) =
-        member.planes.inspect(summarize_partial_tables).await;
+    let summarize_refusals = |plane: &mut DataPlane| plane.summarize_refusals(MAX_REFUSED_NAMES);
+    status.refusals = member.planes.inspect(summarize_refusals).await;
     let replicas: Vec<_> = member.list_replicas().await.into_iter().map(convert_replica).collect();
     let topology = member.topology.borrow();
     let mut assigned =
@@ -194,12 +194,6 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
 fn list_suspended_partitions(plane: &mut DataPlane) -> Vec<GroupId> {
     let partitions = plane.list_partition_stats().into_iter();
     partitions.filter(|stats| stats.is_suspended).map(|stats| stats.partition).collect()
-}
-
-fn summarize_partial_tables(plane: &mut DataPlane) -> (usize, Vec<String>) {
-    let mut names = plane.iter_partial_table_names();
-    let listed = Vec::from_iter(names.by_ref().take(MAX_LISTED_TABLES).map(String::from));
-    (listed.len() + names.count(), listed)
 }
 
 fn get_highest_timestamp(plane: &mut DataPlane) -> Timestamp {

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -41,8 +42,9 @@ fn kill_survivor(fleet: &mut Fleet) {
     fleet.cluster.nodes[0].kill();
 }
 
-/// Wipes nodes 1 and 2, and rebuilds the store from node 0.
-fn recover_from_survivor(fleet: &mut Fleet) {
+/// Wipes nodes 1 and 2, rebuilds the store from node 0, and accepts the collections, which must be
+/// `expected_names`.
+fn recover_from_survivor(fleet: &mut Fleet, expected_names: &[&str]) {
     for node in &mut fleet.cluster.nodes[1..] {
         node.kill();
         std::fs::remove_dir_all(node.spec.data_dir.as_ref().unwrap()).unwrap();
@@ -53,10 +55,9 @@ fn recover_from_survivor(fleet: &mut Fleet) {
     });
     let lines = run_jovial(fleet, &["recover", "quorum", "--accept-risk", "--trust-clocks"])
         .expect_success();
-    // The command names each table that the last entries of node 0 wrote.
-    for table in lines.iter().filter_map(|it| it["table"].as_str()) {
-        run_jovial(fleet, &["recover", "accept", table, "--accept-risk"]).expect_success();
-    }
+    let names = BTreeSet::from_iter(lines.iter().filter_map(|it| it["table"].as_str()));
+    assert_eq!(Vec::from_iter(names), expected_names);
+    run_jovial(fleet, &["recover", "accept", "--all", "--accept-risk"]).expect_success();
 }
 
 async fn commit_key(session: &mut SessionStub, key: &str) -> api::CommitResponse {
@@ -104,7 +105,18 @@ async fn recompute_views_and_keep_timestamps_of_keys() {
     kill_survivor(&mut fleet);
     let lost_at = ReadTime::At(Timestamp(commit_key(&mut session, "lost").await.timestamp));
     assert_eq!(read_keys(&client, &view, lost_at).await.unwrap(), ["kept", "lost"]);
-    recover_from_survivor(&mut fleet);
+    recover_from_survivor(
+        &mut fleet,
+        &[
+            "system/assignments.c1",
+            "system/replicas.c1",
+            "system/views",
+            "t/_idempotency",
+            "t/first",
+            "t/input",
+            "t/second",
+        ],
+    );
 
     commit_key(&mut session, "later").await;
     assert_eq!(read_keys(&client, &view, ReadTime::Latest).await.unwrap(), ["kept", "later"]);
@@ -136,7 +148,7 @@ async fn refuse_listen_from_lost_upper_ahead_of_the_timeline() {
     writer.compare_and_append(kept_upper, lost_upper, Vec::new()).await.unwrap();
     let listen = fleet.lease.listen(&targets, ListenStart::resume_at(Timestamp::MIN)).await;
     let history_version = listen.unwrap().history_version();
-    recover_from_survivor(&mut fleet);
+    recover_from_survivor(&mut fleet, &["t/ahead"]);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();
@@ -158,7 +170,7 @@ async fn refuse_listen_from_lost_offset() {
     kill_survivor(&mut fleet);
     writer.compare_and_append(Timestamp(5), Timestamp(10), Vec::new()).await.unwrap();
     client.read(&[ReadTarget::all(&source)], ReadTime::At(Timestamp(9))).await.unwrap();
-    recover_from_survivor(&mut fleet);
+    recover_from_survivor(&mut fleet, &["t/offsets"]);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();
@@ -192,7 +204,7 @@ async fn refuse_times_that_lost_append_of_leading_source_answered_in_advance() {
     let lost_upper = client.get_timestamp().await.unwrap() + LEAD;
     writer.compare_and_append(kept_upper, lost_upper, vec![(kept_upper, rows)]).await.unwrap();
     assert_eq!(read_keys(&client, &source, ReadTime::Freshest).await.unwrap(), ["lost"]);
-    recover_from_survivor(&mut fleet);
+    recover_from_survivor(&mut fleet, &["t/leading"]);
 
     // A gap is refused also after its times have passed.
     let gaps = client.describe_collection(&source).await.unwrap().gaps;
@@ -214,7 +226,7 @@ async fn refuse_passed_time_that_lost_append_answered_in_advance() {
     writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, updates).await.unwrap();
     // The closed source has these contents at every later time.
     assert_eq!(read_keys(&client, &source, ReadTime::Freshest).await.unwrap(), ["lost"]);
-    recover_from_survivor(&mut fleet);
+    recover_from_survivor(&mut fleet, &["t/closed"]);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,25 +25,15 @@ fn wait_until_caught_up(cluster: &TestCluster, index: usize, others: &[usize]) {
     });
 }
 
-/// Waits until each partition of the nodes `indexes` has logged that its writes so far are committed.
-/// A recovery refuses the tables of later writes.
-fn wait_until_writes_are_confirmed(cluster: &TestCluster, indexes: &[usize]) {
-    let iter_replicas = || {
-        let replicas = indexes.iter().flat_map(|it| cluster.get_node_status(*it).unwrap().replicas);
-        replicas.filter(|it| it.group.is_partition())
-    };
-    // The first new entry may have the decision of a distributed transaction.
-    for _ in 0..2 {
-        let mut pending = Vec::from_iter(iter_replicas());
-        wait_until("each partition to apply a new entry", || {
-            for replica in iter_replicas() {
-                pending.retain(|it| {
-                    it.group != replica.group || it.last_entry.1 >= replica.applied_index
-                });
-            }
-            pending.is_empty()
-        });
-    }
+/// Runs `recover quorum`, and returns the collections that it names.
+fn recover_quorum(cluster: &TestCluster) -> Vec<String> {
+    let lines = cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    let names = lines.iter().filter_map(|it| Some(it["table"].as_str()?.to_owned()));
+    Vec::from_iter(BTreeSet::from_iter(names))
+}
+
+fn accept_collection(cluster: &TestCluster, name: &str) {
+    cluster.run(&["recover", "accept", name, "--accept-risk"]);
 }
 
 fn wait_until_groups_have_started(cluster: &TestCluster) {
@@ -60,7 +50,6 @@ fn create_stopped_cluster() -> TestCluster {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "acme/orders"]);
     cluster.commit_row("acme/orders", "a", "1");
-    wait_until_writes_are_confirmed(&cluster, &[0, 1, 2]);
     (0..3).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2]));
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     cluster
@@ -71,6 +60,12 @@ fn restart_node(cluster: &mut TestCluster, index: usize) {
     wait_until("the node to start", || {
         cluster.get_node_status(index).is_ok_and(|status| status.node.is_some())
     });
+}
+
+fn accept_and_assert_serves(cluster: &TestCluster) {
+    assert_read_is_unavailable(cluster, &["acme/orders"], "recover accept");
+    accept_collection(cluster, "acme/orders");
+    assert_serves(cluster);
 }
 
 fn assert_serves(cluster: &TestCluster) {
@@ -201,7 +196,6 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
         replicas.len() >= 14 && replicas.iter().all(is_replaced)
     });
     cluster.commit_row("acme/orders", "a", "1");
-    wait_until_writes_are_confirmed(&cluster, &[0, 1, added]);
     wait_until_caught_up(&cluster, added, &[0, 1]);
 
     // The blank nodes learn the old topology, since the added node is in no --join.
@@ -210,7 +204,7 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
     wipe_nodes(&mut cluster, &[0, 1]);
     let store = cluster.addresses()[..3].join(",");
     cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks", "--store", &store]);
-    assert_serves(&cluster);
+    accept_and_assert_serves(&cluster);
 }
 
 #[test]
@@ -236,7 +230,7 @@ fn fail_a_repeated_recovery_whose_timeline_is_below_the_given_timestamp() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);
     wipe_nodes(&mut cluster, &[0, 1]);
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    recover_quorum(&cluster);
     let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
     let argument = format!("--min-timestamp={min_timestamp}");
     let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk", &argument], "");
@@ -251,7 +245,7 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     holder.read_line();
     let (_, voters) = find_partition(&cluster);
     wipe_nodes(&mut cluster, &voters[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    recover_quorum(&cluster);
     assert!(!holder.wait_for_exit().success());
 }
 
@@ -293,23 +287,23 @@ fn name_the_table_that_has_part_of_a_lost_transaction() {
         let lines = cluster.run(arguments);
         assert_eq!(
             Vec::from_iter(lines.iter().filter_map(|it| it["table"].as_str())),
-            ["acme/items"]
+            ["acme/items", "acme/orders"]
         );
     }
 }
 
-/// Asserts that a read with `arguments` is refused with `expected_text` in its message.
 #[track_caller]
-fn assert_read_is_unavailable(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
+fn assert_read_is_unavailable(cluster: &TestCluster, names: &[&str], expected_text: &str) {
+    assert_is_unavailable(cluster, &[&["read"], names].concat(), expected_text);
+}
+
+/// Asserts that the command with `arguments` is refused with `expected_text` in its message.
+#[track_caller]
+fn assert_is_unavailable(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
     // A short timeout on a loaded machine may end before the leader's answer.
-    wait_until("the read to be refused by its partition", || {
-        let finished =
-            cluster.run_with_input(&[&["read", "--timeout", "2s"], arguments].concat(), "");
-        assert!(
-            !finished.0.status.success(),
-            "the transaction is partial: {:?}",
-            finished.get_lines()
-        );
+    wait_until("the command to be refused by its partition", || {
+        let finished = cluster.run_with_input(&[arguments, &["--timeout", "2s"]].concat(), "");
+        assert!(!finished.0.status.success(), "the command succeeded: {:?}", finished.get_lines());
         finished.expect_error("unavailable").contains(expected_text)
     });
 }
@@ -318,6 +312,7 @@ fn assert_read_is_unavailable(cluster: &TestCluster, arguments: &[&str], expecte
 fn refuse_the_rest_of_a_lost_transaction_until_it_is_accepted() {
     let (mut cluster, ..) = lose_part_of_a_transaction();
     let lines = cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    accept_collection(&cluster, "acme/orders");
     assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
     assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
     assert_read_is_unavailable(&cluster, &["acme/orders", "acme/items"], "recover accept");
@@ -333,7 +328,7 @@ fn refuse_the_rest_of_a_lost_transaction_until_it_is_accepted() {
     let partition = find_partition(&cluster).0.to_string();
     let arguments = ["collection", "move", "acme/items", "--to", &partition];
     let message = cluster.run_with_input(&arguments, "").expect_error("conflict");
-    assert!(message.contains("partial transaction"), "{message}");
+    assert!(message.contains("recover accept"), "{message}");
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     (0..5).for_each(|index| restart_node(&mut cluster, index));
     cluster.wait_until_ready().unwrap();
@@ -372,7 +367,10 @@ fn refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated() {
         })
     });
     assert_eq!(cluster.read_keys("acme/items"), ["a"]);
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    let accept = ["recover", "accept", "acme/orders", "--accept-risk"];
+    assert_is_unavailable(&cluster, &accept, "repeat that command");
+    recover_quorum(&cluster);
+    accept_collection(&cluster, "acme/orders");
     assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
     assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
 }
@@ -389,16 +387,59 @@ fn explain_a_table_of_a_suspended_partition() {
 
 #[test]
 fn list_a_partial_table_in_the_status_until_it_is_accepted() {
-    let (cluster, ..) = lose_part_of_a_transaction();
-    let is_listed = || {
-        let status = cluster.run(&["status"]).remove(0);
+    let (mut cluster, ..) = lose_part_of_a_transaction();
+    let is_listed = |cluster: &TestCluster| {
+        let status = cluster.run_with_input(&["status"], "").get_lines().remove(0);
         let mut problems = status["attention"].as_array().unwrap().iter();
         problems.any(|it| it.as_str().unwrap().ends_with("`jovial recover accept`: acme/items"))
     };
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
-    wait_until("the status to list the table", is_listed);
-    cluster.run(&["recover", "accept", "acme/items", "--accept-risk"]);
-    assert!(!is_listed());
+    recover_quorum(&cluster);
+    accept_collection(&cluster, "acme/orders");
+    assert!(is_listed(&cluster));
+
+    // A follower's list stands in for that of a missing leader.
+    let list_refusals = |index: &usize| cluster.get_node_status(*index).unwrap().refusals;
+    let list_voters = || {
+        let has_table =
+            |index: &usize| list_refusals(index).iter().any(|it| it.names == ["acme/items"]);
+        Vec::from_iter((0..5).filter(has_table))
+    };
+    wait_until("every voter to refuse the table", || list_voters().len() >= 3);
+    let voters = list_voters();
+    voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    assert!(is_listed(&cluster));
+    voters[1..].iter().for_each(|index| restart_node(&mut cluster, *index));
+    cluster.wait_until_ready().unwrap();
+
+    accept_collection(&cluster, "acme/items");
+    assert!(!is_listed(&cluster));
+}
+
+#[test]
+fn refuse_sources_and_metadata_of_a_rebuilt_partition_until_all_are_accepted() {
+    let mut cluster = TestCluster::start(3);
+    cluster.run(&["collection", "create", "acme/orders", "acme/obsolete"]);
+    cluster.run(&["collection", "create", "acme/events", "--kind", "source"]);
+    cluster.run(&["collection", "set-metadata", "acme/orders", "kept"]);
+    wait_until_caught_up(&cluster, 2, &[0, 1]);
+    cluster.nodes[2].kill();
+    cluster.run(&["collection", "set-metadata", "acme/orders", "lost"]);
+    (0..2).for_each(|index| cluster.nodes[index].kill());
+    restart_node(&mut cluster, 2);
+    wipe_nodes(&mut cluster, &[0, 1]);
+    assert_eq!(recover_quorum(&cluster), ["acme/events", "acme/obsolete", "acme/orders"]);
+    for name in ["acme/events", "acme/orders"] {
+        assert_is_unavailable(&cluster, &["collection", "show", name], "recover accept");
+    }
+    cluster.run(&["collection", "drop", "acme/obsolete"]);
+    cluster.run(&["collection", "create", "acme/obsolete"]);
+    assert_eq!(cluster.read_keys("acme/obsolete"), [""; 0]);
+
+    cluster.run_with_input(&["recover", "accept", "--all"], "").expect_error("invalid");
+    let lines = cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["table"])), ["acme/events", "acme/orders"]);
+    assert_eq!(cluster.run(&["collection", "show", "acme/orders"])[0]["metadata"], "kept");
+    assert!(recover_quorum(&cluster).is_empty());
 }
 
 /// Moves `acme/orders` away and back between `stop_survivor` and `start_survivor`, and wipes the
@@ -508,11 +549,9 @@ fn undo_a_move_whose_import_only_lost_disks_had() {
     indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(&mut cluster, indexes[0]);
     wipe_nodes(&mut cluster, &indexes[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
-    wait_until("the move to be undone", || {
-        cluster.run_with_input(&["read", "acme/orders"], "").0.status.success()
-    });
-    assert_serves(&cluster);
+    assert_eq!(recover_quorum(&cluster), ["acme/orders"]);
+    wait_until_orders_are_in(&cluster, origin);
+    accept_and_assert_serves(&cluster);
     cluster
         .run_with_input(&["read", "acme/orders", "--at", &lost_at], "")
         .expect_error("compacted");
@@ -524,7 +563,6 @@ fn create_cluster_with_replicated_row() -> TestCluster {
     cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
     cluster.commit_row("acme/orders", "a", "1");
     wait_until_groups_have_started(&cluster);
-    wait_until_writes_are_confirmed(&cluster, &[0, 1, 2, 3, 4]);
     (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster
 }
@@ -534,21 +572,20 @@ fn move_orders(cluster: &TestCluster, partition: GroupId) -> Finished {
         .run_with_input(&["collection", "move", "acme/orders", "--to", &partition.to_string()], "")
 }
 
-/// Rebuilds the partitions with the voters `indexes` from the first, which has been killed.
-fn rebuild_from_stopped_voter(cluster: &mut TestCluster, indexes: &[usize]) {
+/// Rebuilds the partitions with the voters `indexes` from the first, which has been killed. Returns
+/// the refused collections.
+fn rebuild_from_stopped_voter(cluster: &mut TestCluster, indexes: &[usize]) -> Vec<String> {
     let running = Vec::from_iter((0..5).filter(|index| *index != indexes[0]));
-    wait_until_writes_are_confirmed(cluster, &running);
     running.iter().for_each(|index| wait_until_caught_up(cluster, *index, &running));
     indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(cluster, indexes[0]);
     wipe_nodes(cluster, &indexes[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    recover_quorum(cluster)
 }
 
 fn wait_until_orders_are_in(cluster: &TestCluster, partition: GroupId) {
     wait_until("the table to return to its former owner", || {
-        let finished = cluster.run_with_input(&["collection", "show", "acme/orders"], "");
-        finished.get_lines()[0]["partition"] == partition.0
+        cluster.run(&["collection", "list"])[0]["partition"] == partition.0
     });
 }
 
@@ -568,9 +605,9 @@ fn assert_second_move_keeps_the_table(is_move_back: bool) {
     move_orders(&cluster, first).expect_success();
     let second_move = move_orders(&cluster, if is_move_back { origin } else { second });
 
-    rebuild_from_stopped_voter(&mut cluster, &indexes);
+    assert_eq!(rebuild_from_stopped_voter(&mut cluster, &indexes), ["acme/orders"]);
     wait_until_orders_are_in(&cluster, origin);
-    assert_serves(&cluster);
+    accept_and_assert_serves(&cluster);
     let message = second_move.expect_error("conflict");
     assert!(message.contains("previous move"), "{message}");
 }
@@ -596,8 +633,9 @@ fn prefer_the_former_owner_to_a_copy_from_before_a_move_back() {
     cluster.commit_row("acme/orders", "b", "2");
     move_orders(&cluster, origin).expect_success();
 
-    rebuild_from_stopped_voter(&mut cluster, &indexes);
+    assert_eq!(rebuild_from_stopped_voter(&mut cluster, &indexes), ["acme/orders"]);
     cluster.commit_row("acme/orders", "c", "3");
+    accept_collection(&cluster, "acme/orders");
     assert_eq!(cluster.read_keys("acme/orders"), ["a", "b", "c"]);
 }
 
@@ -656,7 +694,6 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     create_table_with_other_majority(&cluster, &voters);
     // Otherwise the next move would wait for a killed voter, and fail for that reason.
     wait_until("the move to be on every voter", || is_move_replicated(&cluster, "acme/items"));
-    wait_until_writes_are_confirmed(&cluster, &voters);
     wait_until_caught_up(&cluster, voters[0], &voters);
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     force_sole_voter(&cluster, voters[0], group);
@@ -671,6 +708,7 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
         let response = call(AdminRequest::UpdateLosses(update));
         matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.contains(&(group, false)))
     });
+    accept_collection(&cluster, "acme/orders");
     assert_eq!(cluster.read_keys("acme/orders"), ["a"]);
     let line = r#"{"writes": [{"table": "acme/orders", "key": "refused", "value": ""}]}"#;
     let finished = cluster.run_with_input(&["commit", "--timeout", "2s"], line);
@@ -697,10 +735,10 @@ fn rebuild_from_last_disk() {
     }
     let message = cluster.run_with_input(&["recover", "quorum"], "").expect_error("invalid");
     assert!(message.contains(&format!("from {}", cluster.addresses()[2])), "{message}");
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    recover_quorum(&cluster);
     cluster.wait_until_ready().unwrap();
     cluster.nodes[2].kill();
-    assert_serves(&cluster);
+    accept_and_assert_serves(&cluster);
 }
 
 #[test]
@@ -713,10 +751,10 @@ fn rebuild_every_group_directly_after_loss_of_two_disks() {
         std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
     }
     (0..2).for_each(|index| restart_node(&mut cluster, index));
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    recover_quorum(&cluster);
     let replicas = cluster.get_node_status(2).unwrap().replicas;
     assert!(replicas.iter().all(|replica| replica.term > 1 << 20), "{replicas:?}");
-    assert_serves(&cluster);
+    accept_and_assert_serves(&cluster);
 }
 
 #[test]
@@ -761,6 +799,7 @@ fn compare_a_table_in_a_repeated_restore_after_a_recovery_has_lost_its_rows() {
     assert_eq!(cluster.run(&["collection", "show", "acme/orders"])[0]["partition"], partition.0);
 
     rebuild_from_stopped_voter(&mut cluster, &voters);
+    cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
     cluster.run(&["collection", "create", "sales/input"]);
     let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
     assert!(message.contains("its rows"), "{message}");

@@ -218,7 +218,7 @@ impl StatusReport {
             Some(_) => Availability::Degraded,
         };
         let mut attention = list_group_problems(&groups);
-        attention.extend(describe_partial_tables(answers));
+        attention.extend(describe_refused_collections(answers));
         attention.extend(answers.iter().flat_map(list_node_problems));
         Self {
             health,
@@ -318,22 +318,31 @@ impl StatusReport {
     }
 }
 
-fn describe_partial_tables(answers: &[NodeAnswer]) -> Option<String> {
+/// Takes each partition's refused collections from its leader, or else from its most current replica.
+fn describe_refused_collections(answers: &[NodeAnswer]) -> Option<String> {
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
-    // Both partitions of a move may list its table.
-    let names = BTreeSet::from_iter(statuses.clone().flat_map(|it| &it.partial_tables));
-    let unlisted_counts =
-        statuses.map(|it| it.partial_table_count.saturating_sub(it.partial_tables.len()));
-    let table_count = names.len() + unlisted_counts.sum::<usize>();
-    let names = Vec::from_iter(names.into_iter().take(MAX_LISTED_ITEMS));
-    let suffix = match table_count.saturating_sub(names.len()) {
+    let partitions = statuses.clone().flat_map(|it| &it.refusals).map(|it| it.partition);
+    let summaries = BTreeSet::from_iter(partitions).into_iter().filter_map(|partition| {
+        let status = statuses.clone().max_by_key(|status| {
+            let replica = status.replicas.iter().find(|it| it.group == partition);
+            replica.map(|it| (it.term, status.led_groups.contains(&partition), it.applied_index))
+        })?;
+        status.refusals.iter().find(|it| it.partition == partition)
+    });
+    // Both partitions of a move may list its collection.
+    let (mut names, mut unlisted_count) = (BTreeSet::new(), 0);
+    for summary in summaries {
+        names.extend(&summary.names);
+        unlisted_count += summary.count.saturating_sub(summary.names.len());
+    }
+    let suffix = match unlisted_count + names.len().saturating_sub(MAX_LISTED_ITEMS) {
         0 => String::new(),
         count => format!(", and {count} more, which `jovial recover quorum` lists"),
     };
-    (table_count > 0).then(|| {
+    (!names.is_empty()).then(|| {
         format!(
-            "tables that may have a partial transaction are refused until `jovial recover accept`: {}{suffix}",
-            join_values(names)
+            "collections that a forced recovery may have changed are refused until `jovial recover accept`: {}{suffix}",
+            join_values(Vec::from_iter(names.into_iter().take(MAX_LISTED_ITEMS)))
         )
     })
 }

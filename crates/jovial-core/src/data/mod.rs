@@ -28,7 +28,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::Rejection;
-use jovial_proto::admin::{LostInterval, PartitionLosses};
 use jovial_proto::control::Topology;
 use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
@@ -186,21 +185,6 @@ impl DataPlane {
             load_per_sec: replica.leader.as_ref().map_or(0, Leader::load_per_sec),
         };
         self.partitions.iter().map(summarize).collect()
-    }
-
-    /// Answers `AdminRequest::ListLosses`.
-    pub fn list_losses(&self, intervals: &[LostInterval]) -> Vec<PartitionLosses> {
-        let describe = |(&partition, replica): (&GroupId, &PartitionReplica)| {
-            Some(PartitionLosses {
-                partition,
-                intervals: replica
-                    .state
-                    .list_lost_intervals(partition, replica.leader.as_ref()?.term)?,
-                shared_commits: replica.state.list_shared_commits(partition, intervals)?,
-                last_moved_write: replica.state.get_last_moved_write(),
-            })
-        };
-        self.partitions.iter().filter_map(describe).collect()
     }
 
     /// Returns the longest compaction lag among the partitions that this node leads.

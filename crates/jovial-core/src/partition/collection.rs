@@ -60,8 +60,7 @@ pub struct Collection {
     pub shared_commits: BTreeMap<GroupId, Timestamp>,
     /// `last_write` before the first write under the rules of version 3, or `None` until that write.
     pub last_legacy_write: Option<Timestamp>,
-    /// The start of a lost interval in which another partition may have served the table, or in which
-    /// it has a write that may have been refused, until it is accepted.
+    /// The start of a lost interval after which the collection is refused, until it is accepted.
     pub outdated_at: Option<Timestamp>,
     /// Below this, another history of a source's name may have answered without a history version.
     pub unversioned_since: Timestamp,

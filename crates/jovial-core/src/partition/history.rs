@@ -7,12 +7,9 @@
 //! the times up to the event are marked here, since any later or off-timeline answer of the earlier
 //! history came with that one's version.
 
-use std::collections::BTreeSet;
-
 use jovial_proto::control::Predecessor;
 use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
 
-use super::undecided::iter_written;
 use super::{Collection, Effect, Partition, Placement, Rules};
 use crate::control::is_forced_term;
 use crate::replica::FORCED_TERM_INCREMENT;
@@ -126,6 +123,8 @@ impl Partition {
         self.record_lost_interval(end);
         if self.rules >= Rules::Version3 {
             self.attempts.forget_numbered_outcomes();
+        }
+        if self.rules == Rules::Version3 {
             self.mark_unconfirmed_writes();
         }
         let exports = self.collections.iter().filter_map(|(id, state)| Some((*id, state.export?)));
@@ -136,20 +135,6 @@ impl Partition {
         for (id, state) in self.collections.iter_mut() {
             let upper = lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
             state.mark_lost_history(self.rules, self.confirmed, upper, end);
-        }
-    }
-
-    /// Makes each table partial that has a write or a yes vote above `confirmed`. Its transaction may
-    /// have been acknowledged, so it is kept, but a later leader may have refused it instead.
-    fn mark_unconfirmed_writes(&mut self) {
-        let votes = self.undecided().values().filter(|it| it.proposal > self.confirmed);
-        let voted = BTreeSet::from_iter(votes.flat_map(|it| iter_written(&it.transaction.part)));
-        for (id, state) in self.collections.iter_mut() {
-            // The writes of an import were committed by its origin.
-            let is_written = state.last_write > self.confirmed && !self.imports.contains_key(id);
-            if state.kind == CollectionKind::Table && (is_written || voted.contains(id)) {
-                state.outdated_at.get_or_insert(self.confirmed.next());
-            }
         }
     }
 

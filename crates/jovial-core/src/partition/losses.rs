@@ -1,23 +1,29 @@
-//! Refuses the tables that may have one part of a transaction whose other part a forced recovery lost.
+//! Refuses each collection that a forced recovery cannot vouch for, until the operator accepts it.
+//!
+//! A survivor cannot know what the lost disks had, nor whether its own last entries were committed.
+//! So a recovery vouches for nothing that it rebuilds, and nothing that depends on that:
+//!
+//! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
+//! 2. The operator's command records its lost interval in every partition. Each refuses its tables with
+//!    a shared commit in that interval, and its frozen copies, whose successors may be lost.
+//! 3. The forced partition resumes, and refuses all its collections. It has the catalog's placements
+//!    by then, so those include the ones whose creation it had lost.
+//! 4. If the catalog was rebuilt too, the partition serves once it has applied that one.
+//!
+//! A refused collection answers no read, description or condition, and cannot move. It takes blind
+//! writes, and can be dropped.
 //!
 //! Each table remembers its latest commit with each other partition, and each partition the intervals
 //! that it has lost. A vote is logged at or below its commit timestamp, so a partition has its part of
-//! every commit below such an interval. A table's last commit under an earlier release counts as shared
-//! with every partition.
-//!
-//! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
-//!    The tables that its unconfirmed entries wrote are treated like those of step 2.
-//! 2. The operator's command records its interval in every partition. A table with a shared commit in
-//!    it is *partial*: it cannot be read from the interval's end on, or moved, until it is accepted.
-//! 3. The forced partition resumes, with a gap over all the times at which the others served those tables.
-//!    Its own tables may have been written in other partitions meanwhile. They are partial too, unless
-//!    no partition has removed a moved table with so late a write.
-//! 4. It serves once it has also applied the catalog, which may know of more copies that are outdated.
+//! every commit below such an interval. A table's last commit under release 0.4.0 or earlier counts as
+//! shared with every partition.
+
+mod version_3;
 
 use std::collections::BTreeSet;
 
 use jovial_proto::Refusal;
-use jovial_proto::admin::{LossUpdate, LostInterval, SharedCommit};
+use jovial_proto::admin::{LossUpdate, LostInterval, RefusedCollection};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -32,17 +38,18 @@ pub(super) struct LossCheck {
     awaits_catalog: bool,
     /// The lost intervals of all partitions.
     recorded: BTreeSet<LostInterval>,
-    /// See `PartitionLosses::last_moved_write`.
-    last_moved_write: Timestamp,
 }
 
 impl Collection {
-    fn find_shared_commit(&self, interval: &LostInterval) -> Option<Timestamp> {
+    fn has_shared_commit(&self, interval: &LostInterval) -> bool {
         let timestamp = self.shared_commits.get(&interval.partition).copied();
         let legacy = Some(self.get_last_legacy_write())
             .filter(|it| self.kind == CollectionKind::Table && *it > Timestamp::MIN);
-        let mut candidates = timestamp.or(legacy).into_iter().chain(self.outdated_at);
-        candidates.find(|it| (interval.start..interval.end).contains(it))
+        timestamp.or(legacy).is_some_and(|it| (interval.start..interval.end).contains(&it))
+    }
+
+    fn is_marked_in(&self, interval: &LostInterval) -> bool {
+        self.outdated_at.is_some_and(|it| (interval.start..interval.end).contains(&it))
     }
 }
 
@@ -52,12 +59,10 @@ impl LossCheck {
         intervals.find(|it| it.partition == partition && (it.start..it.end).contains(&timestamp))
     }
 
-    /// Iterates over the intervals that make `state` partial.
+    /// Iterates over the intervals because of which `state` is refused.
     fn iter_intervals(&self, state: &Collection) -> impl Iterator<Item = LostInterval> {
-        self.recorded
-            .iter()
-            .copied()
-            .filter(|interval| state.find_shared_commit(interval).is_some())
+        let intervals = self.recorded.iter().copied();
+        intervals.filter(|it| state.is_marked_in(it) || state.has_shared_commit(it))
     }
 
     /// Keeps a commit in a lost interval instead of any other, and otherwise the latest.
@@ -148,21 +153,36 @@ impl Partition {
         self.loss_check.suspended_at.is_some() || self.has_unmarked_loss(term)
     }
 
-    /// Returns `unavailable` if the table `id` may show a part of a transaction at `timestamp`.
-    pub fn check_atomicity(&self, id: CollectionId, timestamp: Timestamp) -> Result<()> {
+    /// Returns `unavailable` if the collection `id` waits for `LossUpdate::Accept`.
+    #[inline]
+    pub fn check_acceptance(&self, id: CollectionId) -> Result<()> {
         if self.loss_check.recorded.is_empty() {
             return Ok(());
         }
-        let intervals = self.collections.get(&id).map(|it| self.loss_check.iter_intervals(it));
-        let Some(LostInterval { partition, start, end }) =
-            intervals.into_iter().flatten().find(|it| it.end <= timestamp)
+        let Some(state) = self.collections.get(&id) else { return Ok(()) };
+        let Some(LostInterval { partition, .. }) = self.loss_check.iter_intervals(state).next()
         else {
             return Ok(());
         };
         let message = format!(
-            "collection {id} may have a partial transaction, or one that had failed, after a recovery of partition {partition}, and is refused until `jovial recover accept`: gap_start={start}, gap_end={end}"
+            "collection {id} may have lost writes, or gained ones that had failed, in a forced recovery, and is refused until `jovial recover accept`: lost_partition={partition}"
         );
         Err(Error::new(ErrorKind::Unavailable, message))
+    }
+
+    /// Like `check_acceptance`, for a command whose outcome reveals the state of `id`.
+    pub(super) fn check_condition_target(&self, id: CollectionId) -> Result<(), Refusal> {
+        match self.check_acceptance(id) {
+            Err(error) if self.rules >= Rules::Version4 => Err(refuse(error.kind, error.message)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Like `check_acceptance`, for descriptions. That of a dropped collection shows a client that
+    /// its name must be resolved again.
+    pub fn check_descriptions(&self, collections: &[CollectionId]) -> Result<()> {
+        let mut live = collections.iter().filter(|id| self.get_live(**id).is_ok());
+        live.try_for_each(|id| self.check_acceptance(*id))
     }
 
     /// Returns why `id` must stay here. Its destination may not know of the loss.
@@ -170,37 +190,55 @@ impl Partition {
         if self.get_suspension_reason().is_some() {
             return Some("its origin waits for the end of `jovial recover quorum`");
         }
-        let is_partial = self.check_atomicity(id, Timestamp::MAX).is_err();
-        is_partial
-            .then_some("it may have a partial transaction, and waits for `jovial recover accept`")
+        self.check_acceptance(id).is_err().then_some("it waits for `jovial recover accept`")
     }
 
-    fn iter_partial_tables(
-        &self,
-    ) -> impl Iterator<Item = (CollectionId, &Collection, LostInterval)> {
-        self.collections.iter().flat_map(|(id, state)| {
-            self.loss_check.iter_intervals(state).map(move |interval| (*id, state, interval))
-        })
-    }
-
-    /// Returns whether the destination of the frozen `id` may have lost its import.
-    fn may_undo_export(&self, id: CollectionId, state: &Collection) -> bool {
-        let mut intervals = self.loss_check.recorded.iter();
-        state.export.is_some_and(|export| {
-            intervals
-                .any(|it| it.partition == export.destination && it.end > self.get_freeze_time(id))
-        })
-    }
-
-    /// Iterates over the names of the tables that wait for `LossUpdate::Accept`, and that this
-    /// partition serves or may serve again.
-    pub fn iter_partial_table_names(&self) -> impl Iterator<Item = &str> {
+    fn iter_refused(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
         let candidates = (!self.loss_check.recorded.is_empty()).then(|| self.collections.iter());
-        candidates.into_iter().flatten().filter_map(|(id, state)| {
-            self.loss_check.iter_intervals(state).next()?;
-            let may_serve = !self.is_frozen(*id) || self.may_undo_export(*id, state);
-            (!state.is_dropped() && may_serve).then_some(&*state.name)
+        let candidates = candidates.into_iter().flatten().map(|(id, state)| (*id, state));
+        candidates.filter(|(_, state)| self.loss_check.iter_intervals(state).next().is_some())
+    }
+
+    /// Returns whether `state` is an exported copy whose destination has lost nothing since.
+    fn has_intact_successor(&self, id: CollectionId, state: &Collection) -> bool {
+        let mut intervals = self.loss_check.recorded.iter();
+        state.export.filter(|_| self.is_frozen(id)).is_some_and(|export| {
+            // A rebuilt partition may have frozen the copy long after the move.
+            let since = self.get_freeze_time(id).min(state.outdated_at.unwrap_or(Timestamp::MAX));
+            !intervals.any(|it| it.partition == export.destination && it.end > since)
         })
+    }
+
+    /// Iterates over those of `intervals` that the operator is told of for `state`. The successor of
+    /// an exported copy has its shared commits, but not its mark.
+    fn iter_reported_intervals(
+        &self,
+        partition: GroupId,
+        (id, state): (CollectionId, &Collection),
+        intervals: impl Iterator<Item = LostInterval> + Clone,
+    ) -> impl Iterator<Item = LostInterval> {
+        // The mark is one timestamp, which may be in the intervals of several partitions.
+        let marked = intervals.clone().filter(|it| state.is_marked_in(it));
+        let marked = marked
+            .max_by_key(|it| (it.partition == partition, Some(it.start) == state.outdated_at));
+        let marked = marked.filter(|_| !self.has_intact_successor(id, state));
+        intervals.filter(move |it| {
+            !state.is_dropped() && (Some(*it) == marked || state.has_shared_commit(it))
+        })
+    }
+
+    /// Iterates over the names of the collections of this `partition` that wait for `LossUpdate::Accept`.
+    pub fn iter_refused_names(&self, partition: GroupId) -> impl Iterator<Item = &str> {
+        self.iter_refused().filter_map(move |(id, state)| {
+            let intervals = self.loss_check.recorded.iter().copied();
+            self.iter_reported_intervals(partition, (id, state), intervals).next()?;
+            Some(&*state.name)
+        })
+    }
+
+    fn list_refused_ids(&self, names: &[String]) -> Vec<CollectionId> {
+        let names = BTreeSet::from_iter(names.iter().map(String::as_str));
+        self.iter_refused().filter(|(_, it)| names.contains(&*it.name)).map(|(id, _)| id).collect()
     }
 
     /// Returns whether `update` would change this partition.
@@ -216,9 +254,7 @@ impl Partition {
                 self.loss_check.suspended_at.is_some()
                     && intervals.iter().any(|it| Some((it.start, it.end)) == latest)
             }
-            LossUpdate::Accept(names) => self
-                .iter_partial_tables()
-                .any(|(_, state, _)| names.iter().any(|name| *name == *state.name)),
+            LossUpdate::Accept(names) => !self.list_refused_ids(names).is_empty(),
         }
     }
 
@@ -230,69 +266,37 @@ impl Partition {
         match update {
             LossUpdate::None => {}
             LossUpdate::Record(intervals) => self.record_intervals(intervals, effects),
-            LossUpdate::Resume { last_moved_write, .. } => {
+            LossUpdate::Resume { last_moved_write, .. } if self.rules < Rules::Version4 => {
                 self.mark_unverified_copies(*last_moved_write);
                 self.resume_after_loss(effects);
             }
-            LossUpdate::Accept(names) => self.accept_partial_tables(names),
+            LossUpdate::Resume { intervals, .. } => {
+                self.record_intervals(intervals, effects);
+                let &(start, _) = self.lost_intervals.last().expect("the partition is suspended");
+                for (_, state) in self.collections.iter_mut() {
+                    state.outdated_at = Some(start);
+                }
+                self.resume_after_loss(effects);
+            }
+            LossUpdate::Accept(names) => self.accept_collections(names),
         }
     }
 
-    /// An unfinished import may have pages of the lost history, and its origin may not know of the move.
     fn record_intervals(&mut self, intervals: &[LostInterval], effects: &mut Vec<Effect>) {
-        let added = intervals.iter().filter(|it| self.loss_check.recorded.insert(**it));
-        let origins = BTreeSet::from_iter(added.map(|it| it.partition));
+        let added =
+            Vec::from_iter(intervals.iter().filter(|it| self.loss_check.recorded.insert(**it)));
+        // The catalog falls back to a frozen copy if the recovery has lost every later one.
+        if let Some(interval) = added.last().filter(|_| self.rules >= Rules::Version4) {
+            for id in &self.frozen {
+                let state = self.collections.get_mut(id).expect("a frozen collection exists");
+                state.outdated_at.get_or_insert(interval.start);
+            }
+        }
+        // An unfinished import may have pages of the lost history, and its origin may not know of the move.
+        let origins = BTreeSet::from_iter(added.iter().map(|it| it.partition));
         let imports = self.iter_unfinished_imports().filter(|(_, it)| origins.contains(&it.origin));
         for (id, move_id) in Vec::from_iter(imports.map(|(id, it)| (*id, it.move_id))) {
             self.fail_move(id, move_id, "its origin had a forced recovery", effects);
-        }
-    }
-
-    /// Makes the table `id` partial if a forced recovery has brought back a copy from before the move
-    /// `arrival`. It lacks its commits elsewhere, whose other parts do not name this partition.
-    pub(super) fn mark_outdated_copy(&mut self, id: CollectionId, arrival: Option<u32>) {
-        if let Some(&(start, _)) = self.lost_intervals.last()
-            && let Some(state) = self.collections.get_mut(&id)
-            && state.kind == CollectionKind::Table
-            // Stored version 1 has neither a name nor a `move_count`.
-            && !state.name.is_empty()
-            && Some(state.move_count) < arrival
-        {
-            state.outdated_at = Some(start);
-        }
-    }
-
-    /// Call before the copy of `id` is removed. Afterwards, nothing else here shows that it had commits.
-    pub(super) fn record_moved_write(&mut self, id: CollectionId) {
-        if self.rules >= Rules::Version3
-            && let Some(state) = self.collections.get(&id)
-            && state.kind == CollectionKind::Table
-            && !state.is_dropped()
-            && !self.imports.contains_key(&id)
-        {
-            self.loss_check.last_moved_write = self.get_last_moved_write().max(state.last_write);
-        }
-    }
-
-    pub fn get_last_moved_write(&self) -> Timestamp {
-        self.loss_check.last_moved_write
-    }
-
-    /// Makes each table of this suspended partition partial that another partition may have served at
-    /// or below `last_moved_write`. It relies on no record of moves, since the catalog can lose those too.
-    fn mark_unverified_copies(&mut self, last_moved_write: Timestamp) {
-        let mut intervals = self.lost_intervals.iter();
-        let Some(&(start, _)) = intervals.find(|it| Some(it.1) >= self.loss_check.suspended_at)
-        else {
-            return;
-        };
-        let freeze_times = self.list_freeze_times();
-        for (id, state) in self.collections.iter_mut() {
-            let is_unverified = start <= last_moved_write
-                || freeze_times.get(id).is_some_and(|it| *it < last_moved_write);
-            if is_unverified && state.kind == CollectionKind::Table {
-                state.outdated_at.get_or_insert(start);
-            }
         }
     }
 
@@ -319,16 +323,18 @@ impl Partition {
         effects.push(Effect::ReportChanged);
     }
 
-    /// The commits since the loss were not recorded, so each table counts as having had one now.
-    fn accept_partial_tables(&mut self, names: &[String]) {
-        let named = self
-            .iter_partial_tables()
-            .filter(|(_, state, _)| names.iter().any(|name| *name == *state.name));
+    /// The shared commits since the loss were not recorded, so each table counts as having had one now.
+    fn accept_collections(&mut self, names: &[String]) {
         let ends = self.loss_check.recorded.iter().map(|interval| interval.end);
         let timestamp = ends.fold(self.closed, Ord::max);
-        for (id, interval) in Vec::from_iter(named.map(|(id, _, interval)| (id, interval))) {
-            let state = self.collections.get_mut(&id).expect("a partial table exists");
-            state.shared_commits.insert(interval.partition, timestamp);
+        for id in self.list_refused_ids(names) {
+            let state = self.collections.get_mut(&id).expect("a refused collection exists");
+            let intervals = self.loss_check.iter_intervals(state);
+            let shared =
+                intervals.filter(|it| self.rules < Rules::Version4 || state.has_shared_commit(it));
+            for interval in Vec::from_iter(shared) {
+                state.shared_commits.insert(interval.partition, timestamp);
+            }
             state.outdated_at = None;
         }
     }
@@ -342,33 +348,26 @@ impl Partition {
         })
     }
 
-    /// Lists the commits in `intervals` that the live tables of this `partition` share with those
-    /// partitions. Returns `None` while an undecided transaction may commit in an interval.
-    pub fn list_shared_commits(
+    /// Lists the live collections of this `partition` that `intervals` make refused. Returns `None`
+    /// while an undecided transaction may commit in an interval.
+    pub fn list_refused_collections(
         &self,
         partition: GroupId,
         intervals: &[LostInterval],
-    ) -> Option<Vec<SharedCommit>> {
-        let mut commits = Vec::new();
-        for &interval in intervals {
-            if self.undecided().values().any(|it| {
+    ) -> Option<Vec<RefusedCollection>> {
+        let is_undecided = |interval: &LostInterval| {
+            self.undecided().values().any(|it| {
                 it.proposal < interval.end
                     && it.transaction.participants.contains(&interval.partition)
-            }) {
-                return None;
-            }
-            let is_own = interval.partition == partition;
-            let live = self.collections.iter().filter(|(_, state)| !state.is_dropped());
-            commits.extend(live.filter_map(|(_, state)| {
-                let timestamp = state.find_shared_commit(&interval)?;
-                // `outdated_at` may be in the intervals of other partitions too, which lost no part of the table.
-                (is_own || state.outdated_at != Some(timestamp)).then(|| SharedCommit {
-                    table: state.name.to_string(),
-                    timestamp,
-                    interval,
-                })
-            }));
+            })
+        };
+        if intervals.iter().any(is_undecided) {
+            return None;
         }
-        Some(commits)
+        let refused = self.collections.iter().flat_map(|(id, state)| {
+            self.iter_reported_intervals(partition, (*id, state), intervals.iter().copied())
+                .map(|interval| RefusedCollection { name: state.name.to_string(), interval })
+        });
+        Some(refused.collect())
     }
 }

@@ -172,6 +172,7 @@ impl Partition {
         expected_version: u64,
     ) -> Result<(), Refusal> {
         let current_version = self.get_live(collection)?.metadata_version;
+        self.check_condition_target(collection)?;
         if current_version != expected_version {
             let message = format!(
                 "the metadata of collection {collection} changed: expected_version={expected_version}, current_version={current_version}"
@@ -189,6 +190,7 @@ impl Partition {
     ) -> Result<Outcome, Refusal> {
         for (source, expected_generation) in sources {
             let state = self.get_writable(*source, CollectionKind::Source)?;
+            self.check_condition_target(*source)?;
             // A late send of an attempt that its owner gave up must not fence the owner's next handle.
             if state.writer.is_some_and(|(_, it)| it == lease) && sequence < state.writer_sequence {
                 return Err(Refusal::Aborted);

@@ -225,7 +225,6 @@ impl Partition {
         collections: &[CollectionId],
         effects: &mut Vec<Effect>,
     ) {
-        collections.iter().for_each(|id| self.record_moved_write(*id));
         let mut remove = |id: &CollectionId| {
             let state = self.collections.remove(id);
             if let Some(state) =

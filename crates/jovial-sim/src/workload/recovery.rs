@@ -5,7 +5,8 @@
 //!
 //! - Two answers for one collection and timestamp are equal, whether from a read or from a listen.
 //!   Only a listen with a later history version may get another answer for an offset.
-//! - Until the operator accepts a table, the readable tables have each transaction whole or not at all.
+//! - Every collection is named, and refused until the operator accepts it.
+//! - The tables that are named for no shared commit have each transaction whole or not at all.
 //! - A precondition passes only if the range still has what was read.
 //! - A metadata version, a generation, an epoch or a lease id is never used for two things.
 
@@ -21,7 +22,7 @@ use jovial_client::{
     Result, Timestamp,
 };
 use jovial_proto::Role;
-use jovial_proto::admin::LossUpdate;
+use jovial_proto::admin::{LossUpdate, RefusedCollection};
 
 use super::process::Process;
 use super::reads::Contents;
@@ -35,6 +36,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Only `commit_same_row` writes this key.
 const SAME_ROW_KEY: [u8; 8] = u64::MAX.to_be_bytes();
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(200);
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What each number that must be unique was first used for.
 #[derive(Clone, Default)]
@@ -183,7 +185,7 @@ pub async fn run_session(process: &Process, identifiers: &Identifiers) {
 
 /// Starts the clients whose `history` must keep every promise after a forced recovery.
 pub async fn run_recovered_clients(operator: &Process, history: &History) {
-    check_atomicity(operator).await;
+    accept_collections(operator).await;
     // The interval that a partition has lost ends below its first commit.
     commit_to_all_tables(operator).await;
     let recovered_at = operator.get_present();
@@ -234,16 +236,59 @@ async fn poll_world<T>(process: &Process, poll: impl Fn(&mut World) -> Option<T>
     }
 }
 
-/// Ends a forced recovery, compares the tables that it does not refuse, and then accepts the others.
-async fn check_atomicity(operator: &Process) {
+/// Ends a forced recovery as `recover quorum` does, checks what it refuses, and accepts that.
+async fn accept_collections(operator: &Process) {
     let intervals = poll_world(operator, World::resume_partitions).await;
-    let losses = poll_world(operator, |world| world.list_losses(&intervals)).await;
-    let commits = losses.into_iter().flat_map(|it| it.shared_commits);
-    let partial = Vec::from_iter(commits.map(|it| it.table));
-    let mut names = operator.list_names(Some(CollectionKind::Table));
-    names.retain(|name| !partial.iter().any(|it| it == name));
+    let client = &operator.client;
+    let wait_for_catalog = async || {
+        client.wait_for_catalog_version(client.get_cluster_status().await?.catalog_version).await
+    };
+    operator.retry_call(wait_for_catalog).await;
+    let (mut named, mut partial) = (BTreeSet::new(), BTreeSet::new());
+    for losses in poll_world(operator, |world| world.list_losses(&intervals)).await {
+        for RefusedCollection { name, interval } in losses.refused {
+            partial.extend((interval.partition != losses.partition).then(|| name.clone()));
+            named.insert(name);
+        }
+    }
+    // A client repeats a refused call until its timeout.
+    let client = client.with_timeout(REFUSAL_TIMEOUT);
+    let check_refusal = async |name: &str| {
+        assert!(named.contains(name), "a rebuilt collection is not named: name={name}");
+        let collection = operator.resolve_name(name).await;
+        let targets = [ReadTarget::all(&collection)];
+        let (read, description) = futures::join!(
+            client.read(&targets, ReadTime::Freshest),
+            client.describe_collection(&collection)
+        );
+        assert!(read.is_err(), "a collection is read before its acceptance: name={name}");
+        assert!(
+            description.is_err(),
+            "a collection is described before its acceptance: name={name}"
+        );
+    };
+    join_all(operator.list_names(None).into_iter().map(check_refusal)).await;
+    let accept_names = async |names: Vec<String>| {
+        let update = LossUpdate::Accept(names);
+        poll_world(operator, |world| world.update_losses(&update)).await;
+    };
+    accept_names(named.difference(&partial).cloned().collect()).await;
+    // A table that has moved can also lack the commits of a partition that has no record of them.
+    if !operator.simulation.scenario.has_moves {
+        let mut names = operator.list_names(Some(CollectionKind::Table));
+        names.retain(|name| !partial.contains(*name));
+        check_atomicity(operator, &names).await;
+    }
+    if !partial.is_empty() {
+        operator.simulation.record_coverage("recoveries with partial tables");
+    }
+    accept_names(partial.into_iter().collect()).await;
+}
+
+/// Checks that the tables `names` all have the same transactions of `commit_same_row`.
+async fn check_atomicity(operator: &Process, names: &[&str]) {
     let read_counts = async || {
-        let tables = operator.client.resolve_collections(&names).await?;
+        let tables = operator.client.resolve_collections(names).await?;
         let range = KeyRange::single(SAME_ROW_KEY.to_vec());
         let create_target = |table| ReadTarget { range: range.clone(), ..ReadTarget::all(table) };
         let targets = Vec::from_iter(tables.iter().map(create_target));
@@ -255,9 +300,4 @@ async fn check_atomicity(operator: &Process) {
         let counts = operator.retry_call(read_counts).await;
         assert!(counts.len() == 1, "a transaction is partial: tables={names:?}, counts={counts:?}");
     }
-    if !partial.is_empty() {
-        operator.simulation.record_coverage("recoveries with partial tables");
-    }
-    let update = LossUpdate::Accept(partial);
-    poll_world(operator, |world| world.update_losses(&update)).await;
 }

@@ -71,6 +71,10 @@ impl WaitingDescriptions {
                 context.outbox.reject(query.caller, Rejection::NotReady { reason: reason.into() });
                 return false;
             }
+            if let Err(error) = partition.check_descriptions(&query.collections) {
+                context.outbox.reject(query.caller, Rejection::Failed(error));
+                return false;
+            }
             while query.undecided.pop_if(|(id, _)| !partition.undecided().contains_key(id)).is_some() {}
             let Some((id, table)) = query.undecided.last() else {
                 let response = DataResponse::Descriptions(partition.describe_collections(context.cluster_id, &query.collections, query.metadata_at));

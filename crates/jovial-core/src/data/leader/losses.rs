@@ -1,6 +1,6 @@
 //! Logs the steps of the check that `partition/losses.rs` describes.
 
-use jovial_proto::admin::LossUpdate;
+use jovial_proto::admin::{LossUpdate, LostInterval, PartitionLosses, RefusalSummary};
 use jovial_types::GroupId;
 
 use crate::data::{DataPlane, PartitionReplica};
@@ -26,9 +26,27 @@ impl DataPlane {
         self.partitions.iter_mut().filter_map(update_partition).collect()
     }
 
-    /// Iterates over the tables that wait for `LossUpdate::Accept` in the partitions that this node leads.
-    pub fn iter_partial_table_names(&self) -> impl Iterator<Item = &str> {
-        let led = self.partitions.values().filter(|replica| replica.leader.is_some());
-        led.flat_map(|replica| replica.state.iter_partial_table_names())
+    /// Answers `AdminRequest::ListLosses`.
+    pub fn list_losses(&self, intervals: &[LostInterval]) -> Vec<PartitionLosses> {
+        let describe = |(&partition, replica): (&GroupId, &PartitionReplica)| {
+            let (term, state) = (replica.leader.as_ref()?.term, &replica.state);
+            Some(PartitionLosses {
+                partition,
+                intervals: state.list_lost_intervals(partition, term)?,
+                refused: state.list_refused_collections(partition, intervals)?,
+            })
+        };
+        self.partitions.iter().filter_map(describe).collect()
+    }
+
+    /// Summarizes each replica that has refused collections, with at most `name_limit` names.
+    pub fn summarize_refusals(&self, name_limit: usize) -> Vec<RefusalSummary> {
+        let summarize = |(&partition, replica): (&GroupId, &PartitionReplica)| {
+            let mut refused = replica.state.iter_refused_names(partition);
+            let names = Vec::from_iter(refused.by_ref().take(name_limit).map(String::from));
+            let count = names.len() + refused.count();
+            (count > 0).then_some(RefusalSummary { partition, count, names })
+        };
+        self.partitions.iter().filter_map(summarize).collect()
     }
 }

@@ -235,7 +235,7 @@ impl WaitingRead {
         window.check_reachable(&self.query, timestamp)?;
         window.check_history(context, &self.query, timestamp).map_err(Rejection::Failed)?;
         for (id, _) in &window.targets {
-            partition.check_atomicity(*id, timestamp).map_err(Rejection::Failed)?;
+            partition.check_acceptance(*id).map_err(Rejection::Failed)?;
         }
         // A deposed leader cannot close the floor, so it serves no collection that has been dropped.
         if revealed_closed < self.floor && timestamp < window.source_upper {

@@ -1,26 +1,22 @@
-//! The last step of `jovial recover quorum`, and `jovial recover accept`.
+//! The requests by which partitions refuse, list and accept what a forced recovery may have changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use jovial_client::{Client, Collection};
+use jovial_client::Client;
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{
-    AdminRequest, AdminResponse, LossUpdate, LostInterval, PartitionLosses, SharedCommit,
+    AdminRequest, AdminResponse, LossUpdate, LostInterval, PartitionLosses, RefusedCollection,
 };
 use jovial_proto::control::Topology;
-use jovial_types::{Error, ErrorKind, GroupId};
-use serde_json::json;
+use jovial_types::{Error, ErrorKind, GroupId, Timestamp};
 
 use super::{POLL_INTERVAL, RECOVERY_TIMEOUT, format_groups};
-use crate::commands::store::create_admin_client;
-use crate::options::GlobalOptions;
-use crate::output::escape_control_characters;
 
-/// Finds and refuses the tables that may have a transaction whose part in another partition was lost.
+/// Sends its requests to every node, until each of `partitions` has answered.
 pub struct LossCheck<'a> {
     pub client: &'a AdminClient,
     pub topology: &'a Topology,
@@ -59,7 +55,7 @@ impl LossCheck<'_> {
             if Instant::now() > deadline {
                 let missing = self.partitions.iter().copied().filter(|it| !losses.contains_key(it));
                 let message = format!(
-                    "partitions {} cannot be checked for partial transactions yet: repeat this command later",
+                    "partitions {} cannot be checked for losses yet: repeat this command later",
                     format_groups(&Vec::from_iter(missing))
                 );
                 bail!(Error::new(ErrorKind::Unavailable, message));
@@ -69,7 +65,7 @@ impl LossCheck<'_> {
     }
 
     /// Waits until each partition has applied `update`, and returns those that are suspended.
-    async fn update_losses(&self, update: LossUpdate) -> Result<Vec<GroupId>> {
+    pub async fn update_losses(&self, update: LossUpdate) -> Result<Vec<GroupId>> {
         let list_answers = |response| match response {
             AdminResponse::LossesUpdated(answers) => answers,
             _ => Vec::new(),
@@ -112,19 +108,17 @@ impl LossCheck<'_> {
         }
         if !is_risk_accepted {
             bail!(Error::invalid(format!(
-                "nothing was changed. Partitions {} were rebuilt, and serve only once the tables \
-                 with a part of a lost transaction are refused. To proceed, pass --accept-risk",
+                "nothing was changed. Partitions {} were rebuilt, and serve only once the collections \
+                 that may have changed are refused. To proceed, pass --accept-risk",
                 format_groups(&suspended)
             )));
         }
         *is_changed = true;
-        let losses = self.list_losses(Vec::new()).await?;
-        let last_moved_write =
-            losses.iter().map(|it| it.last_moved_write).max().unwrap_or_default();
-        let intervals = Vec::from_iter(losses.into_iter().flat_map(|it| it.intervals));
+        let intervals = self.list_intervals().await?;
         self.update_losses(LossUpdate::Record(intervals.clone())).await?;
         let Some(catalog_client) = catalog_client else { return Ok(()) };
         let catalog_version = catalog_client.get_cluster_status().await?.catalog_version;
+        let last_moved_write = Timestamp::MIN;
         let suspended = self
             .update_losses(LossUpdate::Resume { intervals, catalog_version, last_moved_write })
             .await?;
@@ -137,59 +131,11 @@ impl LossCheck<'_> {
         Ok(())
     }
 
-    /// Lists one commit for each table and interval, although a moved table may have two copies.
-    pub async fn list_shared_commits(
+    /// Lists each collection once for each of `intervals`, although a moved one may have two copies.
+    pub async fn list_refused(
         &self,
         intervals: Vec<LostInterval>,
-    ) -> Result<Vec<SharedCommit>> {
-        let losses = self.list_losses(intervals).await?;
-        let commits = losses.into_iter().flat_map(|it| it.shared_commits);
-        let unique = BTreeMap::from_iter(commits.map(|it| ((it.table.clone(), it.interval), it)));
-        Ok(unique.into_values().collect())
+    ) -> Result<BTreeSet<RefusedCollection>> {
+        Ok(self.list_losses(intervals).await?.into_iter().flat_map(|it| it.refused).collect())
     }
-}
-
-pub fn print_partial(commit: &SharedCommit, options: &GlobalOptions) -> Result<()> {
-    let SharedCommit { table, interval: LostInterval { partition, start, end }, .. } = commit;
-    let record =
-        json!({"table": table, "lost_partition": partition, "gap_start": start, "gap_end": end});
-    let text = format!(
-        "{} may have a partial transaction, or one that had failed, after the recovery of partition {partition}, and is \
-         refused until `jovial recover accept`: gap_start={start}, gap_end={end}",
-        escape_control_characters(table)
-    );
-    Ok(options.output().print(&record, text)?)
-}
-
-pub async fn accept_partial_tables(
-    names: Vec<String>,
-    is_risk_accepted: bool,
-    options: &GlobalOptions,
-) -> Result<()> {
-    let client = Client::connect(options.client_config()?).await?;
-    let topology = client.get_topology().await?;
-    let ids = Vec::from_iter(client.resolve_collections(&names).await?.iter().map(Collection::id));
-    if !is_risk_accepted {
-        bail!(Error::invalid(
-            "nothing was changed. Reads of these tables would show their parts of transactions whose \
-             other parts were lost, or transactions that had failed, until you repair them. A table can be dropped without \
-             acceptance, and only then restored. To proceed, pass --accept-risk"
-        ));
-    }
-    let entries = client.get_catalog_entries(&ids).await?;
-    let partitions = entries.iter().flatten().map(|entry| entry.partition).collect();
-    let admin =
-        AdminClient { cluster_id: Some(topology.cluster_id), ..create_admin_client(options)? };
-    let check = LossCheck { client: &admin, topology: &topology, partitions };
-    // This request has no effect, so its failure is definite.
-    check.update_losses(LossUpdate::None).await?;
-    if let Err(error) = check.update_losses(LossUpdate::Accept(names.clone())).await {
-        let message = format!("only some of the tables may have been accepted: {error:#}");
-        bail!(Error::new(ErrorKind::Indeterminate, message));
-    }
-    for name in names {
-        let text = format!("{} is readable.", escape_control_characters(&name));
-        options.output().print(&json!({"table": name}), text)?;
-    }
-    Ok(())
 }

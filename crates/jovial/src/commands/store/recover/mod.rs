@@ -1,5 +1,6 @@
 //! `jovial recover`. Each command says what it risks, and acts only when that is accepted.
 
+mod accept;
 mod losses;
 mod plan;
 mod quorum;
@@ -33,15 +34,8 @@ pub enum Command {
     },
     /// Rebuild the groups that have lost a majority of their disks from the best remaining replica
     Quorum(quorum::QuorumArgs),
-    /// Allow reads of tables that `recover quorum` has named as having a partial or failed transaction
-    Accept {
-        /// Tables, each as TENANT/NAME
-        #[arg(value_name = "NAME", required = true)]
-        names: Vec<String>,
-        /// Act, instead of only describing the risk
-        #[arg(long)]
-        accept_risk: bool,
-    },
+    /// Serve collections that `recover quorum` has refused, with the contents that they have
+    Accept(accept::AcceptArgs),
 }
 
 impl Command {
@@ -53,8 +47,8 @@ impl Command {
             Self::Quorum(arguments) => {
                 runtime::block_on(quorum::recover_quorum(&arguments, options))
             }
-            Self::Accept { names, accept_risk } => {
-                runtime::block_on(losses::accept_partial_tables(names, accept_risk, options))
+            Self::Accept(arguments) => {
+                runtime::block_on(accept::accept_collections(arguments, options))
             }
         }
     }

@@ -4,16 +4,17 @@ use anyhow::{Result, bail};
 use clap::Args;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
-use jovial_proto::admin::{AdminRequest, TimelineBounds};
+use jovial_proto::admin::{AdminRequest, LostInterval, RefusedCollection, TimelineBounds};
 use jovial_proto::control::LeaseState;
 use jovial_types::{Error, ErrorKind, GroupId, LeaseId, Timestamp};
 use serde_json::json;
 
-use super::losses::{LossCheck, print_partial};
+use super::losses::LossCheck;
 use super::plan::plan_recovery;
 use super::{POLL_INTERVAL, RECOVERY_TIMEOUT, format_groups, request_repair};
 use crate::commands::store::create_admin_client;
 use crate::options::GlobalOptions;
+use crate::output::escape_control_characters;
 
 /// The most plans that one command makes. The last must find that every group serves.
 const MAX_PLAN_COUNT: usize = 5;
@@ -82,13 +83,13 @@ async fn rebuild_groups(
                 (!plan.unrecoverable.contains(&GroupId::CATALOG)).then_some(&client);
             check.resume_partitions(catalog_client, is_risk_accepted, is_changed).await?;
             let intervals = check.list_intervals().await?;
-            // Only the catalog shows a partition its outdated copies. A rebuilt one needs every group.
+            // Only the catalog shows which frozen copies are served again. A rebuilt one needs every group.
             if !intervals.is_empty() && plan.unrecoverable.is_empty() {
                 let version = client.get_cluster_status().await?.catalog_version;
                 client.wait_for_catalog_version(version).await?;
             }
-            for commit in check.list_shared_commits(intervals).await? {
-                print_partial(&commit, options)?;
+            for refused in check.list_refused(intervals).await? {
+                print_refusal(&refused, options)?;
             }
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
@@ -105,8 +106,9 @@ async fn rebuild_groups(
             });
             bail!(Error::invalid(format!(
                 "nothing was changed. The plan is to rebuild {}. {}Whatever only the lost disks had is \
-                 lost for good: acknowledged transactions can vanish, writes that had failed can take effect, tables with such \
-                 a write or with a part of a lost transaction are refused until you accept them, and recently created or moved collections can be lost. \
+                 lost for good: acknowledged writes can vanish, writes that had failed can take effect, and \
+                 recently created or moved collections can be lost. Each collection that may have \
+                 changed is named, and is refused until `jovial recover accept`. \
                  Stop all clients first, and never start a lost disk again. {instruction}",
                 steps.collect::<Vec<_>>().join("; "),
                 loss.map_or(String::new(), |loss| format!(
@@ -141,6 +143,17 @@ async fn rebuild_groups(
             "some groups still have no leader after {MAX_PLAN_COUNT} attempts: see `jovial status`"
         )
     ))
+}
+
+fn print_refusal(refused: &RefusedCollection, options: &GlobalOptions) -> Result<()> {
+    let RefusedCollection { name, interval: LostInterval { partition, start, end } } = refused;
+    let record =
+        json!({"table": name, "lost_partition": partition, "gap_start": start, "gap_end": end});
+    let text = format!(
+        "{} is refused until `jovial recover accept`: lost_partition={partition}, gap_start={start}, gap_end={end}",
+        escape_control_characters(name)
+    );
+    Ok(options.output().print(&record, text)?)
 }
 
 /// Asks for what no remaining node can know: whether the lost ones followed clocks that were later set back.
