@@ -10,6 +10,8 @@ pub const MAX_REQUEST_ROW_BYTES: usize = 4 << 20;
 pub const MAX_STAGED_BYTES: u64 = 2 << 30;
 /// The most collections that one transaction writes or has preconditions on.
 pub const MAX_TRANSACTION_COLLECTIONS: usize = 4096;
+/// The most targets in one request of a read. The client library divides a read with more.
+pub const MAX_READ_TARGETS: usize = 4096;
 /// The most key ranges that one transaction requires to be unchanged.
 pub const MAX_PRECONDITIONS: usize = 4096;
 /// The most collections of a commit at a node: those of a transaction, and the table of its idempotency key.

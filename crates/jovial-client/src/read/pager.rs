@@ -7,6 +7,7 @@ use jovial_proto::read::{
     self, Cursor, Query, QueryOptions, ReadChunk, ReadPage, ReadRequest, ReadTime,
 };
 use jovial_proto::{Refusal, Request, Response};
+use jovial_types::limits::{MAX_READ_TARGETS, MAX_REQUEST_ROW_BYTES};
 use jovial_types::{GroupId, Result, Timestamp};
 use tokio::time::Instant;
 
@@ -35,7 +36,8 @@ pub(super) struct Pager {
 }
 
 impl Pager {
-    /// Returns one pager per partition, for a snapshot or for the updates above `after`.
+    /// Returns pagers for a snapshot, or for the updates above `after`: one per partition, unless its
+    /// targets exceed a request.
     pub fn partition_targets(
         targets: &[ReadTarget],
         after: Option<Timestamp>,
@@ -53,6 +55,9 @@ impl Pager {
         let groups =
             group_by_partition(targets, |(_, target)| target.collection.partition()).into_iter();
         groups
+            .flat_map(|(partition, targets)| {
+                split_targets(targets).into_iter().map(move |targets| (partition, targets))
+            })
             .map(|(partition, targets)| Self {
                 partition,
                 targets,
@@ -192,6 +197,22 @@ impl Pager {
         pagers.extend(Self::group_targets(later, self.after, self.options));
         pagers
     }
+}
+
+/// Divides `targets` into lists that each fit in a request.
+fn split_targets(mut targets: Vec<(u32, ReadTarget)>) -> Vec<Vec<(u32, ReadTarget)>> {
+    let (mut lists, mut byte_count) = (Vec::new(), 0);
+    for index in (1..targets.len()).rev() {
+        let range = &targets[index].1.range;
+        byte_count += range.start.len() + range.end.as_ref().map_or(0, |end| end.len());
+        if targets.len() - index == MAX_READ_TARGETS || byte_count >= MAX_REQUEST_ROW_BYTES {
+            lists.push(targets.split_off(index));
+            byte_count = 0;
+        }
+    }
+    lists.push(targets);
+    lists.reverse();
+    lists
 }
 
 /// Returns `None` if a target has moved.

@@ -15,6 +15,7 @@ use jovial_types::{CollectionId, Error, GroupId, KeyRange, Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::guards::cover_targets;
 use crate::backoff::{Backoff, is_transient};
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
@@ -194,10 +195,10 @@ impl Reservation {
         extension: Option<Duration>,
         deadline: Instant,
     ) -> Result<(), Failure> {
-        let mut granted = Vec::new();
+        let (mut granted, targets) = (Vec::new(), cover_targets(targets, 0));
         // The order of partitions rules out a deadlock.
         for (partition, local_targets) in
-            group_by_partition(targets, |target| target.collection.partition())
+            group_by_partition(&*targets, |target| target.collection.partition())
         {
             let ranges = local_targets
                 .iter()

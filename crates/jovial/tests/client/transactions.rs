@@ -292,3 +292,78 @@ async fn conflict_with_rewrite_that_the_leader_has_no_record_of() {
     assert_error_kind(rewrite_row("lock").await, ErrorKind::Conflict);
     rewrite_row("other").await.unwrap();
 }
+
+#[tokio::test]
+async fn read_listen_and_commit_with_more_keys_than_one_request_has() {
+    const KEY_COUNT: u32 = 10_000;
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let keys = Vec::from_iter((0..KEY_COUNT).rev().map(|key| format!("{key:05}")));
+    let targets = Vec::from_iter(keys.iter().map(|key| ReadTarget::key(table, key.as_bytes())));
+    let start = jovial_client::ListenStart::Snapshot(ReadTime::Latest);
+    let mut listen = fixture.lease.listen(&targets, start).await.unwrap();
+
+    // The first two attempts conflict, so the third has a turn.
+    let mut attempt_count = 0;
+    let commit = fixture.lease.read_then_write(&targets, |snapshot, transaction| {
+        attempt_count += 1;
+        if attempt_count <= 2 {
+            fixture.cluster.commit_row("a/table", &keys[5001 * attempt_count % keys.len()], "v");
+        }
+        for (index, key) in keys.iter().enumerate() {
+            transaction.require_metadata_version(table, 0);
+            if snapshot.rows(index).next().is_none() {
+                transaction.write(table, key.as_bytes(), b"v", 1);
+            }
+        }
+        Ok(())
+    });
+    let (timestamp, ()) = commit.await.unwrap();
+    assert!(attempt_count >= 3, "attempt_count={attempt_count}");
+
+    let snapshot = fixture.client.read(&targets, ReadTime::Latest).await.unwrap();
+    for (index, key) in keys.iter().enumerate() {
+        assert!(snapshot.rows(index).map(|row| (row.key, row.diff)).eq([(key.as_bytes(), 1)]));
+    }
+    let (mut counts, mut upper) = (vec![0; keys.len()], Timestamp::MIN);
+    while upper <= timestamp {
+        let batch = within_timeout(listen.next_batch()).await.unwrap();
+        for chunk in &batch.updates {
+            let index = chunk.target_index as usize;
+            assert!(chunk.rows.iter().all(|row| row.key == keys[index].as_bytes()));
+            counts[index] += chunk.rows.iter().map(|row| row.diff).sum::<i64>();
+        }
+        upper = batch.upper;
+    }
+    assert!(counts.iter().all(|count| *count == 1));
+}
+
+#[tokio::test]
+async fn read_keys_whose_size_exceeds_a_frame() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let keys = Vec::from_iter((0..1000).map(|index| format!("{index:8000}")));
+    commit_key(&fixture.lease, &[table], &keys[1]).await.unwrap();
+    let targets = Vec::from_iter(keys.iter().map(|key| ReadTarget::key(table, key.as_bytes())));
+    let snapshot = fixture.client.read(&targets, ReadTime::Latest).await.unwrap();
+    assert!((0..keys.len()).filter(|index| snapshot.rows(*index).count() > 0).eq([1]));
+}
+
+#[tokio::test]
+async fn check_each_precondition_from_its_own_read_timestamp() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let mut timestamps = Vec::new();
+    for key in ["a", "b", "c"] {
+        timestamps.push(commit_key(&fixture.lease, &[table], key).await.unwrap());
+    }
+    // The partition that receives a table has no record of its recent writes.
+    for (index_of_c, expected) in [(2, Ok(())), (1, Err(ErrorKind::Conflict))] {
+        fixture.move_collection(table).await;
+        let mut transaction = fixture.lease.begin_transaction();
+        for (key, index) in [("a", 0), ("b", 1), ("c", index_of_c)] {
+            transaction.require_unchanged(table, KeyRange::single(key), timestamps[index]);
+        }
+        assert_eq!(transaction.commit().await.map(drop).map_err(|error| error.kind), expected);
+    }
+}
