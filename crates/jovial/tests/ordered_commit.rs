@@ -156,10 +156,8 @@ fn resume_after_a_forced_recovery_only_if_the_loss_is_accepted() {
         cluster.nodes[index].restart().unwrap();
         wait_until("the node", || cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()));
     }
-    let lines = cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
-    for table in lines.iter().filter_map(|line| line["table"].as_str()) {
-        cluster.run(&["recover", "accept", table, "--accept-risk"]);
-    }
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
     cluster.wait_until_ready().unwrap();
     assert!(commit(&cluster, 2, &[]).expect_error("compacted").contains("forced recovery"));
     assert_eq!(commit(&cluster, 2, &["--accept-loss"]).expect_success().len(), 1);
