@@ -23,6 +23,8 @@ gap ends above every timestamp that the lost entries revealed.
 
 ## Sources that are off the timeline
 
+[History identifiers](history-identifiers.md) have replaced this section's design.
+
 A gap ends at the time of the replacement, so it misses offsets and a source that was ahead of the timeline. The simulator
 found the second case: a listen resumed at the predecessor's upper, above the successor's gap, and kept the old rows. So every
 listen on a source has a history version, which is the source's version floor, and each of its reads is checked against it.
