@@ -1,4 +1,6 @@
-# After a plain `init`, a collection that preceded the first restore had no ahead interval (partly open)
+# After a plain `init`, a collection that preceded the first restore had no ahead interval
+
+[History identifiers](../history-identifiers.md) have since replaced the intervals, and closed what is called open below.
 
 - **Found by:** a review of [the fix for `init --from-backup`](creation-before-first-restore-lacks-ahead-interval.md)
 - **Symptom:** A new cluster created a collection with the name of the old cluster's closed source. It answered without a history version at the

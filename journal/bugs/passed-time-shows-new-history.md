@@ -16,7 +16,9 @@
   `refuse_passed_time*` in `backup.rs`, `refuse_times_that_lost_append_of_leading_source_answered_in_advance`, and
   `compute_views_that_read_or_are_successors_of_sources_that_answered_in_advance`.
 
-## Open: a lead that only the lost history had
+## A lead that only the lost history had
+
+This stayed open in 0.5.0. [History identifiers](../history-identifiers.md) closed it, and replaced the fix above.
 
 `refuse_passed_time_that_lost_append_answered_in_advance` is expected to fail. A forced recovery, or a restore into a new cluster, can lose the
 append that closed a source or raised its lead, or the catalog's record of a dropped one.

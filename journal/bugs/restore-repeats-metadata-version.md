@@ -12,3 +12,4 @@
   one. The two cases have the same inputs, and a backup of the replaced cluster must keep its versions.
   [`init --from-backup` distinguishes them](third-cluster-backup-repeats-metadata-version.md).
 - **Test:** `assign_a_new_metadata_version_to_a_collection_that_is_restored_under_a_used_name`
+- **Later:** [History identifiers](../history-identifiers.md) ended that limit: only a restore into its own cluster and name keeps a version.
