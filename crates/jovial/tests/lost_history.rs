@@ -212,6 +212,29 @@ async fn refuse_times_that_lost_append_of_leading_source_answered_in_advance() {
     assert!(is_covered, "gaps={gaps:?}, kept_upper={kept_upper}, lost_upper={lost_upper}");
 }
 
+/// The lost entries may have replaced the source, and its successor may have answered for the time.
+#[tokio::test(flavor = "multi_thread")]
+async fn require_new_history_version_for_lost_time_of_closed_source() {
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    let spec = CollectionSpec::source("t/closed").with_retention(10 * TIMEOUT);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = fleet.lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, Vec::new()).await.unwrap();
+    let old_version = client.describe_collection(&source).await.unwrap().history_version;
+    kill_survivor(&mut fleet);
+    let time = ReadTime::At(client.get_timestamp().await.unwrap());
+    let read =
+        async |version| read_keys(&client, &source.with_history_version(version), time).await;
+    read(None).await.unwrap();
+    recover_from_survivor(&mut fleet, &["t/closed"]);
+
+    for version in [None, Some(old_version)] {
+        assert_eq!(read(version).await.unwrap_err().kind, ErrorKind::Compacted);
+    }
+    read(Some(client.describe_collection(&source).await.unwrap().history_version)).await.unwrap();
+}
+
 /// The survivor has no record that the source was ahead, but the handle has.
 #[tokio::test(flavor = "multi_thread")]
 async fn refuse_passed_time_that_lost_append_answered_in_advance() {
