@@ -48,8 +48,19 @@ const NON_NULL_FIELDS: &[&str] = &[
     "retention_ms",
     "value",
     "lease",
+    "token",
+    "name",
+    "position",
     "expected_generation",
     "readable_from",
+];
+
+/// The fields that are omitted when they have their default, which earlier releases then accept.
+const OMITTED_DEFAULT_FIELDS: &[&str] = &[
+    "jovial.v1.Write.op",
+    "jovial.v1.WriteBatch.op",
+    "jovial.v1.Precondition.absent",
+    "jovial.v1.CommitRequest.is_continued",
 ];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.
@@ -105,8 +116,9 @@ fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
     let options = [
         (!is_required).then(|| "default".to_owned()),
         is_non_null.then(|| r#"skip_serializing_if = "Option::is_none""#.to_owned()),
-        (field.name() == "op" && field.kind().as_enum().is_some())
-            .then(|| r#"skip_serializing_if = "crate::json::is_zero""#.to_owned()),
+        OMITTED_DEFAULT_FIELDS
+            .contains(&field.full_name())
+            .then(|| r#"skip_serializing_if = "crate::json::is_default""#.to_owned()),
         is_non_empty.then(|| r#"skip_serializing_if = "String::is_empty""#.to_owned()),
         field
             .is_map()

@@ -69,6 +69,7 @@ def test_tenant_is_denied_every_call_on_other_tenant(tenant_client: jovial.Clien
         lambda: commit_with(lambda transaction: transaction.require_metadata_version(other, 0)),
         lambda: commit_with(lambda transaction: None, "other/key"),
         lambda: client.get_outcome("other/key"),
+        lambda: client.open_stream("other/stream"),
         lambda: client.read("own/table", other),
         lambda: next(client.listen(other)),
         lambda: client.hold(other),

@@ -14,8 +14,8 @@ use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic_prost::{ProstDecoder, ProstEncoder};
 
 use crate::{
-    AppendStreamRequest, CommitStreamRequest, ListCollectionsResponse, ListViewsResponse,
-    ListenResponse, ReadResponse, WatchCatalogResponse,
+    AppendStreamRequest, CommitOrderedRequest, CommitStreamRequest, ListCollectionsResponse,
+    ListViewsResponse, ListenResponse, ReadResponse, WatchCatalogResponse,
 };
 
 /// The most top-level fields and list entries of a request. The rows of a `WriteBatch` do not count.
@@ -73,7 +73,11 @@ fn check_entry_count<U: 'static>(message: &[u8]) -> Result<(), Status> {
     if message.len() <= MAX_ENTRY_COUNT || unbounded_types.contains(&TypeId::of::<U>()) {
         return Ok(());
     }
-    let wrapper_types = [TypeId::of::<CommitStreamRequest>(), TypeId::of::<AppendStreamRequest>()];
+    let wrapper_types = [
+        TypeId::of::<CommitStreamRequest>(),
+        TypeId::of::<CommitOrderedRequest>(),
+        TypeId::of::<AppendStreamRequest>(),
+    ];
     match count_entries(message, wrapper_types.contains(&TypeId::of::<U>())) {
         Ok(..=MAX_ENTRY_COUNT) => Ok(()),
         Ok(entry_count) => Err(Status::out_of_range(format!(

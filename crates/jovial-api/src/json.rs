@@ -61,8 +61,8 @@ impl TryFrom<WriteFields> for Write {
     }
 }
 
-pub fn is_zero(number: &i32) -> bool {
-    *number == 0
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 struct TextVisitor;

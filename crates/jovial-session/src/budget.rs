@@ -88,6 +88,15 @@ impl Permit {
         self.total.num_permits()
     }
 
+    /// Returns the units above `unit_count` to the budget.
+    pub fn reduce_to(&mut self, unit_count: usize) {
+        let excess_count = self.unit_count().saturating_sub(unit_count);
+        if excess_count > 0 {
+            drop(self.total.split(excess_count));
+            drop(self.tenant.as_mut().map(|tenant| tenant.split(excess_count)));
+        }
+    }
+
     /// Adds a permit of the same budget and caller.
     pub fn merge(&mut self, other: Self) {
         self.total.merge(other.total);

@@ -49,15 +49,16 @@ pub async fn enforce_deadline(request: Request, next: Next) -> Response {
     response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
 }
 
-/// Makes the producer of a response stream fail at the deadline of the current call, if it has one.
+/// Makes the producer of a response stream fail with `kind` at the deadline of the current call, if it has one.
 pub fn limit_to_deadline(
     producer: impl Future<Output = Result<()>>,
+    kind: ErrorKind,
 ) -> impl Future<Output = Result<()>> {
     let expiry = OptionFuture::from(Client::get_scope_deadline().map(sleep_until));
-    async {
+    async move {
         tokio::select! {
             result = producer => result,
-            Some(()) = expiry => Err(describe_deadline(ErrorKind::Unavailable)),
+            Some(()) = expiry => Err(describe_deadline(kind)),
         }
     }
 }

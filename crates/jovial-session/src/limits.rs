@@ -41,6 +41,10 @@ pub const MAX_RUNNING_LISTINGS: usize = 2;
 pub const MAX_RUNNING_VIEW_CALLS: usize = 8;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
+/// The most `CommitOrdered` calls. Each may buffer one message outside `MAX_BUFFERED_REQUEST_BYTES`.
+pub const MAX_ORDERED_STREAMS: usize = 64;
+/// The most bytes of their transactions that have no outcome. Further messages wait.
+pub const MAX_ORDERED_BYTES: usize = 256 << 20;
 /// The most leases, leaderships and waiting campaigns of callers.
 pub const MAX_LEASES: usize = 4096;
 /// One tenant's credentials can take this fraction of each capacity.

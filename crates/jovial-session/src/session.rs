@@ -17,9 +17,9 @@ use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::calls::CallerLease;
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_READ_STATE_BYTES,
-    MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS, MAX_SCAN_BYTES, MAX_STREAMS,
-    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
+    CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_ORDERED_BYTES,
+    MAX_ORDERED_STREAMS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS,
+    MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
@@ -48,6 +48,8 @@ pub struct Session {
     pub reservations: Registry<Reservation>,
     pub leases: Registry<Arc<CallerLease>>,
     pub streams: Budget,
+    pub ordered_streams: Budget,
+    pub ordered_state: Budget,
     pub listings: Budget,
     pub listing_slots: Budget,
     pub view_slots: Budget,
@@ -74,6 +76,8 @@ impl Session {
             reservations: Registry::new("max_reservations", MAX_HANDLES, RESERVATION_TIMEOUT),
             leases: Registry::new("max_leases", MAX_LEASES, CALLER_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
+            ordered_streams: Budget::new("max_ordered_streams", MAX_ORDERED_STREAMS),
+            ordered_state: Budget::new("max_ordered_bytes", MAX_ORDERED_BYTES),
             listings: Budget::new("max_listings", MAX_LISTINGS),
             listing_slots: Budget::new("max_running_listings", MAX_RUNNING_LISTINGS),
             view_slots: Budget::new("max_running_view_calls", MAX_RUNNING_VIEW_CALLS),

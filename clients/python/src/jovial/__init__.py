@@ -16,6 +16,7 @@ from jovial._errors import (
 )
 from jovial._hold import Hold
 from jovial._lease import Leadership, Lease
+from jovial._stream import OrderedStream, StreamPosition, StreamTransaction
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -55,10 +56,13 @@ __all__ = [
     "Member",
     "Membership",
     "NotFoundError",
+    "OrderedStream",
     "OverloadedError",
     "Position",
     "Row",
     "Snapshot",
+    "StreamPosition",
+    "StreamTransaction",
     "Target",
     "Transaction",
     "UnavailableError",

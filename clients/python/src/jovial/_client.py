@@ -17,6 +17,7 @@ from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_reque
 from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
 from jovial._snapshot_cache import SnapshotCache
+from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -96,6 +97,21 @@ class Client:
     def transaction(self, idempotency_key: str | None = None) -> Transaction:
         """Begins a transaction. At most one commits with `idempotency_key`, `TENANT/KEY`."""
         return Transaction(self._route, idempotency_key)
+
+    def open_stream(
+        self, name: str | None = None, *, allows_merging: bool = False, accepts_loss: bool = False
+    ) -> OrderedStream:
+        """Opens a stream of transactions that commit in order, without a wait for each.
+
+        With `name`, the table `TENANT/NAME` keeps its position, and its previous writer is fenced.
+        """
+        options = api.StreamOptions(
+            name=name,
+            allows_merging=allows_merging,
+            accepts_loss=accepts_loss,
+            lease=self._route.lease_handle,
+        )
+        return OrderedStream(self._route, options)
 
     def get_outcome(self, idempotency_key: str) -> CommitTimestamp | None:
         """Returns the key's commit timestamp, or None if it has not committed and never will.
@@ -413,7 +429,7 @@ class Client:
         return self._route.retry(lambda session, _: list(session.stream(request, api.ReadResponse)))
 
     def _bind_route(self, route: Route) -> "Client":
-        """Returns a client whose transactions and changes of metadata use `route`."""
+        """Returns a client whose transactions, streams and changes of metadata use `route`."""
         client = copy.copy(self)
         client._route = route
         return client

@@ -54,6 +54,7 @@ PATHS_BY_CALL = {
 }
 STUB_KINDS_BY_PATH = {
     PATHS_BY_CALL["CommitStream"]: "stream_unary",
+    PATHS_BY_CALL["CommitOrdered"]: "stream_stream",
     PATHS_BY_CALL["AppendStream"]: "stream_unary",
 }
 # Its request is encoded as `Empty` is, and its response as `Int32Value`.
@@ -303,6 +304,12 @@ class Session:
         )
         future: grpc.Future[Response] = call.rpc
         return future
+
+    def start_ordered_stream(self, requests: Iterator[api.CommitOrderedRequest]) -> Call:
+        if sys.is_finalizing():
+            raise InvalidError("a stream needs a thread, which interpreter shutdown prevents")
+        path = PATHS_BY_CALL["CommitOrdered"]
+        return self._start_call(path, api.CommitOrderedResponse, lambda method: method(requests))
 
     def wait_for_response(self, future: "grpc.Future[Response]") -> Response:
         """Returns the result of `start_request_stream`."""

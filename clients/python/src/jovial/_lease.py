@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Self, TypeVar
 from jovial._connection import TRANSIENT_ERRORS, Connection, Route, Session, assume_no_effect
 from jovial._errors import FencedError, JovialError
 from jovial._monitor import start_thread
+from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
 from jovial._types import Data, Position, Snapshot, Target, get_history_versions
 from jovial._writer import Writer
@@ -155,6 +156,14 @@ class Lease:
     ) -> T:
         """Like `Client.read_then_write`, but it commits only while this lease lasts."""
         return self._client.read_then_write(targets, plan)
+
+    def open_stream(
+        self, name: str | None = None, *, allows_merging: bool = False, accepts_loss: bool = False
+    ) -> OrderedStream:
+        """Like `Client.open_stream`, but it commits only while this lease lasts."""
+        return self._client.open_stream(
+            name, allows_merging=allows_merging, accepts_loss=accepts_loss
+        )
 
     def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:
         """Like `Client.set_metadata`, but only while this lease lasts."""

@@ -151,6 +151,9 @@ impl<'a> PendingCommit<'a> {
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
     /// because that commit may be the reason why the rest of the part no longer applies.
     async fn add_part(&mut self, part: &api::CommitRequest) -> Result<Option<api::CommitResponse>> {
+        if part.token.is_some() || part.is_continued {
+            return Err(Error::invalid("token and is_continued are only for CommitOrdered"));
+        }
         if part.lease.is_some() && part.lease != self.lease.handle {
             return Err(Error::invalid("a lease must be in the first part: nothing was committed"));
         }

@@ -7,6 +7,7 @@ mod control;
 mod history;
 mod hold;
 mod listen;
+mod ordered;
 mod page;
 mod read;
 mod stream;

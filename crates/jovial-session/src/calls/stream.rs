@@ -16,6 +16,7 @@ use crate::limits::CALLER_TIMEOUT;
 use crate::registry::Registry;
 use crate::session::{CallerHold, Session, translate_fenced};
 
+pub(super) const STOP_CAUSE: &str = "the session is stopping";
 const HOLD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Ends after its first error.
@@ -26,6 +27,7 @@ pub(super) struct ResponseSender<T> {
     pub caller: Caller,
     messages: mpsc::Sender<T>,
     holds: Arc<Registry<Arc<CallerHold>>>,
+    interruption_kind: ErrorKind,
 }
 
 impl<T> ResponseSender<T> {
@@ -47,7 +49,7 @@ impl<T> ResponseSender<T> {
             biased;
             _ = self.messages.send(message) => Ok(()),
             () = wait_for_timeout => {
-                Err(describe_interruption(&format!("it was not read for {CALLER_TIMEOUT:?}")))
+                Err(describe_interruption(self.interruption_kind, &format!("it was not read for {CALLER_TIMEOUT:?}")))
             }
         }
     }
@@ -65,39 +67,58 @@ impl Session {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let (messages, mut receiver) = mpsc::channel(1);
-        let sender = ResponseSender { caller: caller.clone(), messages, holds: self.holds.clone() };
         let (shutdown, interrupted_sources) =
             (self.shutdown.clone(), self.interrupted_sources.clone());
-        let mut producer = Box::pin(limit_to_deadline(produce(sender)));
-        let task = tokio::spawn(async move {
-            let result = shutdown.run_until_cancelled(&mut producer).await;
-            if result.is_none() {
-                interrupted_sources.lock().push(Box::new(producer));
+        self.spawn_producer(caller, permit, ErrorKind::Unavailable, |sender| {
+            let mut producer = Box::pin(produce(sender));
+            async move {
+                shutdown.run_until_cancelled(&mut producer).await.map_or_else(
+                    || {
+                        interrupted_sources.lock().push(Box::new(producer));
+                        Err(describe_interruption(ErrorKind::Unavailable, STOP_CAUSE))
+                    },
+                    |result| result.map_err(translate_fenced),
+                )
             }
-            result
-        });
-        let mut task = AbortOnDropHandle::new(task);
+        })
+    }
+
+    /// Like [`Self::spawn_stream`], for a producer that handles the session's shutdown itself. A
+    /// deadline, or a caller who does not read, ends the stream with `interruption_kind`.
+    pub(super) fn spawn_producer<T: Send + 'static, F>(
+        &self,
+        caller: &Caller,
+        permit: Permit,
+        interruption_kind: ErrorKind,
+        produce: impl FnOnce(ResponseSender<T>) -> F,
+    ) -> ResponseStream<T>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let (messages, mut receiver) = mpsc::channel(1);
+        let (caller, holds) = (caller.clone(), self.holds.clone());
+        let producer = produce(ResponseSender { caller, messages, holds, interruption_kind });
+        let mut task =
+            AbortOnDropHandle::new(tokio::spawn(limit_to_deadline(producer, interruption_kind)));
         let messages = async_stream::try_stream! {
             let _permit = permit;
             let result = loop {
                 let message = tokio::select! {
                     biased;
                     Some(message) = receiver.recv() => message,
-                    result = &mut task => break result.ok().flatten(),
+                    result = &mut task => break result,
                 };
                 yield message;
             };
             while let Ok(message) = receiver.try_recv() {
                 yield message;
             }
-            let result = result.unwrap_or_else(|| Err(describe_interruption("the session is stopping")));
-            result.map_err(translate_fenced)?;
+            result.unwrap_or_else(|_| Err(describe_interruption(interruption_kind, STOP_CAUSE)))?;
         };
         messages.boxed()
     }
 }
 
-fn describe_interruption(cause: &str) -> Error {
-    Error::new(ErrorKind::Unavailable, format!("the stream was interrupted: {cause}"))
+pub(super) fn describe_interruption(kind: ErrorKind, cause: &str) -> Error {
+    Error::new(kind, format!("the stream was interrupted: {cause}"))
 }

@@ -91,6 +91,16 @@ impl<'a> TransactionBuilder<'a> {
         !(self.totals.has_changes || self.has_conditions())
     }
 
+    /// Returns the transaction, and begins another in which the names mean the same.
+    pub fn take_transaction(&mut self, lease: &Lease) -> Transaction {
+        if self.collections.len() > MAX_TRANSACTION_COLLECTIONS / 2 {
+            self.collections.clear();
+        }
+        self.permit.reduce_to(self.collections.len() * TARGET_OVERHEAD_BYTES);
+        self.totals = Totals::default();
+        std::mem::replace(&mut self.transaction, lease.begin_transaction())
+    }
+
     /// `new_names` are those of [`Self::list_new_names`].
     pub async fn add_part(
         &mut self,

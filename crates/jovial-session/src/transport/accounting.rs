@@ -18,6 +18,7 @@ macro_rules! list_call_names {
 
 const STREAMED_CALL_NAMES: &[&str] = &[
     "commit_stream",
+    "commit_ordered",
     "read",
     "listen",
     "watch_membership",

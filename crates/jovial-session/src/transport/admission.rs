@@ -25,6 +25,10 @@ use crate::limits::{
 const STREAMED_REQUEST_PATHS: [&str; 5] =
     ["/AppendStream", "/append-stream", "/CommitStream", "/commit-stream", "/ServerReflectionInfo"];
 
+/// The same for the calls that last long. Their own limit bounds their buffers, since a charge for
+/// their bytes would never be returned.
+const UNMETERED_PATHS: [&str; 2] = ["/CommitOrdered", "/commit-ordered"];
+
 pub fn limit_requests(router: Router) -> Router {
     let budget = Arc::new(Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES));
     router.layer(middleware::from_fn_with_state(budget, admit_request))
@@ -79,8 +83,11 @@ async fn serve_within_budget(
     if request.headers().contains_key(header::ORIGIN) {
         return Err(caller.deny("an Origin header"));
     }
-    let has_window = request.version() == Version::HTTP_2
-        && STREAMED_REQUEST_PATHS.iter().any(|path| request.uri().path().ends_with(path));
+    let path = request.uri().path();
+    let has_path = |suffixes: &[&str]| suffixes.iter().any(|suffix| path.ends_with(suffix));
+    let is_metered = !has_path(&UNMETERED_PATHS);
+    let has_window =
+        request.version() == Version::HTTP_2 && (has_path(&STREAMED_REQUEST_PATHS) || !is_metered);
     let window_bytes = if has_window { STREAM_WINDOW_BYTES } else { 0 };
     let permit = budget.take_units(&caller, CALL_OVERHEAD_BYTES + window_bytes)?;
     let account =
@@ -90,6 +97,7 @@ async fn serve_within_budget(
         let chunks = body.into_data_stream().timeout(REQUEST_IDLE_TIMEOUT).map(move |chunk| {
             let mut account = body_account.lock();
             let result = match chunk {
+                Ok(Ok(bytes)) if !is_metered => Ok(bytes),
                 Ok(Ok(bytes)) => account.charge_bytes(bytes.len()).map(|()| bytes),
                 Ok(Err(error)) => Err(describe_interruption(error.source().unwrap_or(&error))),
                 Err(_) => Err(describe_interruption(format!("idle for {REQUEST_IDLE_TIMEOUT:?}"))),
@@ -109,8 +117,14 @@ async fn serve_within_budget(
     });
     let response = next.run(request).await;
     // A call fails before it has any effect if its body does, with an error that hides the cause.
-    let failure = account.lock().failure.take();
+    // An ordered stream reports the failure itself, after the outcomes of its earlier transactions.
+    let failure = account.lock().failure.take().filter(|_| is_metered);
     failure.map_or(Ok(response), Err)
+}
+
+/// Returns the failure of a request's body, if that is among the sources of `error`.
+pub fn find_body_failure(error: &(dyn std::error::Error + 'static)) -> Option<Error> {
+    std::iter::successors(Some(error), |&it| it.source()).find_map(|it| it.downcast_ref().cloned())
 }
 
 fn describe_interruption(cause: impl std::fmt::Display) -> Error {

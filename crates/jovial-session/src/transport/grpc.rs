@@ -15,6 +15,7 @@ use tonic::service::Routes;
 use tonic::{Code, Request, Response, Status, Streaming};
 use tonic_health::ServingStatus;
 
+use super::admission::find_body_failure;
 use super::{for_unary_calls, for_unary_control_calls};
 use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
@@ -106,7 +107,10 @@ fn split_request_stream<T>(
     request: Request<Streaming<T>>,
 ) -> (Caller, impl Stream<Item = Result<T, Error>>) {
     let (caller, messages) = split_request(request);
-    (caller, messages.map_err(|status| Error::invalid(status.message())))
+    let to_error = |status: Status| {
+        find_body_failure(&status).unwrap_or_else(|| Error::invalid(status.message()))
+    };
+    (caller, messages.map_err(to_error))
 }
 
 fn to_response<T>(result: Result<T, Error>) -> GrpcResult<T> {
@@ -121,6 +125,7 @@ macro_rules! implement_service {
     ($($name:ident($request:ident) -> $response:ident;)*) => {
         #[tonic::async_trait]
         impl session_server::Session for GrpcService {
+            type CommitOrderedStream = GrpcStream<api::CommitOrderedResponse>;
             type ReadStream = GrpcStream<api::ReadResponse>;
             type ListenStream = GrpcStream<api::ListenResponse>;
 
@@ -135,6 +140,14 @@ macro_rules! implement_service {
             ) -> GrpcResult<api::CommitResponse> {
                 let (caller, messages) = split_request_stream(request);
                 to_response(self.0.commit_stream(&caller, messages).await)
+            }
+
+            async fn commit_ordered(
+                &self,
+                request: Request<Streaming<api::CommitOrderedRequest>>,
+            ) -> GrpcResult<Self::CommitOrderedStream> {
+                let (caller, messages) = split_request_stream(request);
+                to_stream(self.0.commit_ordered(&caller, messages).await)
             }
 
             async fn read(&self, request: Request<api::ReadRequest>) -> GrpcResult<Self::ReadStream> {

@@ -20,9 +20,11 @@ use jovial_client::{Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio_util::codec::{FramedRead, LinesCodec};
+use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::codec::{FramedRead, LinesCodec, LinesCodecError};
 use tokio_util::io::StreamReader;
 
+use super::admission::find_body_failure;
 use super::{for_unary_calls, for_unary_control_calls};
 use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
@@ -61,6 +63,7 @@ pub fn create_router(session: &Arc<Session>) -> Router {
     router
         .route("/v1/commit-stream", post(handle_commit_stream))
         .route("/v1/read", post(handle_read))
+        .route("/v1/commit-ordered", post(handle_commit_ordered))
         .route("/v1/append-stream", post(handle_append_stream))
         .route("/healthz", get(handle_health_check))
         .fallback(reject_unknown_call)
@@ -162,6 +165,11 @@ fn decode_lines<T: DeserializeOwned>(
         .enumerate()
         .filter(|(_, line)| ready(!line.as_ref().is_ok_and(|line| trim_text(line).is_empty())));
     lines.map(|(index, line)| {
+        if let Err(LinesCodecError::Io(error)) = &line
+            && let Some(failure) = find_body_failure(error)
+        {
+            return Err(failure);
+        }
         let request = line.map_err(describe_unreadable_request).and_then(|l| decode_message(&l));
         request.map_err(|error| Error::invalid(format!("line {}: {}", index + 1, error.message)))
     })
@@ -217,6 +225,23 @@ async fn handle_append_stream(
     let requests = decode_parts(&mut chunks, |it: &api::AppendStreamRequest| it.is_last);
     let result = session.append_stream(&caller, requests).await;
     finish_parts(chunks, result).await
+}
+
+async fn handle_commit_ordered(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    // The body is read to its end also after a failure, for the reason in `finish_parts`.
+    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+    tokio::spawn(async move {
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = chunks.next().await {
+            let _ = sender.send(chunk).await;
+        }
+    });
+    let requests = decode_lines(ReceiverStream::new(receiver));
+    Ok(to_stream_response(session.commit_ordered(&caller, requests).await?))
 }
 
 async fn handle_read(

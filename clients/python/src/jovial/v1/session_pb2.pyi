@@ -115,7 +115,7 @@ class MetadataVersion(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id", "lease")
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id", "lease", "token", "is_continued")
     WRITES_FIELD_NUMBER: _ClassVar[int]
     PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
@@ -124,6 +124,8 @@ class CommitRequest(_message.Message):
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    IS_CONTINUED_FIELD_NUMBER: _ClassVar[int]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
     metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
@@ -132,7 +134,9 @@ class CommitRequest(_message.Message):
     batches: _containers.RepeatedCompositeFieldContainer[WriteBatch]
     attempt_id: str
     lease: int
-    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ..., lease: _Optional[int] = ...) -> None: ...
+    token: bytes
+    is_continued: bool
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ..., lease: _Optional[int] = ..., token: _Optional[bytes] = ..., is_continued: _Optional[bool] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ("part", "is_last")
@@ -153,6 +157,42 @@ class CommitResponse(_message.Message):
     attempt_id: str
     is_timestamp_inexact: bool
     def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
+
+class StreamOptions(_message.Message):
+    __slots__ = ("name", "allows_merging", "accepts_loss", "lease")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ALLOWS_MERGING_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_LOSS_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    allows_merging: bool
+    accepts_loss: bool
+    lease: int
+    def __init__(self, name: _Optional[str] = ..., allows_merging: _Optional[bool] = ..., accepts_loss: _Optional[bool] = ..., lease: _Optional[int] = ...) -> None: ...
+
+class CommitOrderedRequest(_message.Message):
+    __slots__ = ("options", "transactions")
+    OPTIONS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    options: StreamOptions
+    transactions: _containers.RepeatedCompositeFieldContainer[CommitRequest]
+    def __init__(self, options: _Optional[_Union[StreamOptions, _Mapping]] = ..., transactions: _Optional[_Iterable[_Union[CommitRequest, _Mapping]]] = ...) -> None: ...
+
+class StreamPosition(_message.Message):
+    __slots__ = ("transaction_count", "token")
+    TRANSACTION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    transaction_count: int
+    token: bytes
+    def __init__(self, transaction_count: _Optional[int] = ..., token: _Optional[bytes] = ...) -> None: ...
+
+class CommitOrderedResponse(_message.Message):
+    __slots__ = ("position", "timestamps")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMPS_FIELD_NUMBER: _ClassVar[int]
+    position: StreamPosition
+    timestamps: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, position: _Optional[_Union[StreamPosition, _Mapping]] = ..., timestamps: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("idempotency_key", "attempt_id")
