@@ -38,7 +38,7 @@ def test_shell_examples_print_documented_output(cluster: Cluster, page: str) -> 
     assert mask_identifiers(output) == mask_identifiers(expected)
 
 
-@pytest.mark.parametrize("page", ["control-api.md", "python.md"])
+@pytest.mark.parametrize("page", ["control-api.md", "ordered-ingest.md", "python.md"])
 def test_python_examples_print_documented_output(cluster: Cluster, page: str) -> None:
     test = doctest.DocTestParser().get_doctest(read_page(page, cluster), {}, "", None, 0)
     results = doctest.DocTestRunner().run(test)
