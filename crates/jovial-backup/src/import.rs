@@ -30,9 +30,11 @@ use crate::row_file::read_batches;
 /// Release 0.4.0 and earlier wrote the *legacy* key `TABLE_ID/FILE_HASH/LABEL`, which a tenant's own
 /// row can have too. So a backup saves such a row both as data and as progress, and a restore writes
 /// the latter to `TABLE_ID@TAG/FILE_HASH/LABEL`.
-const PROGRESS_TABLE_NAME: &str = "_imports";
+pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
 /// Leaves room in a key for the other parts.
 const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
+/// The most keys of obsolete progress in one transaction.
+const MAX_RETRACTED_KEYS: usize = 256;
 
 /// The result of an import.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -78,6 +80,10 @@ pub async fn import_file(
     let import =
         Import { lease, table: &tables[0], progress_table: &tables[1], tag, file: &file, label };
     let commit_batches = async {
+        // The new table may replace a dropped one.
+        if has_changed {
+            retract_obsolete_progress(lease, &tables[1]).await?;
+        }
         let progress = client.read(&import.list_progress_targets(), ReadTime::Latest).await?;
         let (mut timestamp, skipped_row_count) =
             (progress.timestamp(), import.decode_progress(&progress)?);
@@ -316,6 +322,38 @@ pub(crate) async fn add_missing_legacy_rows(
     };
     let targets = [ReadTarget::all(progress_table)];
     retry_overloaded(async || lease.read_then_write(&targets, add_rows).await).await?;
+    Ok(())
+}
+
+/// Retracts the tagged progress of dropped tables. A row with a legacy key may be a tenant's own.
+pub(crate) async fn retract_obsolete_progress(
+    lease: &Lease,
+    progress_table: &Collection,
+) -> jovial_client::Result<()> {
+    let (client, tag) = (lease.client(), ProgressTag::new(lease.client(), progress_table));
+    let snapshot = client.read(&[ReadTarget::all(progress_table)], ReadTime::Latest).await?;
+    let find_table = |row| Some((decode_progress_row(row, &tag.0)?.0, row.key));
+    let progress_keys =
+        Vec::from_iter(BTreeSet::from_iter(snapshot.rows(0).filter_map(find_table)));
+    for batch in progress_keys.chunks(MAX_RETRACTED_KEYS) {
+        let entries =
+            client.get_catalog_entries(&Vec::from_iter(batch.iter().map(|it| it.0))).await?;
+        let obsolete = batch
+            .iter()
+            .zip(entries)
+            .filter(|(_, entry)| entry.as_ref().is_none_or(|it| it.is_dropped));
+        let targets =
+            Vec::from_iter(obsolete.map(|((_, key), _)| ReadTarget::key(progress_table, key)));
+        let retract_rows = |snapshot: &Snapshot, transaction: &mut Transaction| {
+            for row in (0..targets.len()).flat_map(|index| snapshot.rows(index)) {
+                transaction.write(progress_table, row.key, row.value, row.diff.saturating_neg());
+            }
+            Ok(())
+        };
+        if !targets.is_empty() {
+            retry_overloaded(async || lease.read_then_write(&targets, retract_rows).await).await?;
+        }
+    }
     Ok(())
 }
 

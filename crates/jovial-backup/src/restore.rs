@@ -26,7 +26,8 @@ use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
 use crate::idempotency::check_unsaved_keys;
 use crate::import::{
-    add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys, restore_import_progress,
+    PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
+    restore_import_progress, retract_obsolete_progress,
 };
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
@@ -135,6 +136,12 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             .await?;
         for (record, table) in restore.iter_visible_pairs().filter(|it| is_progress_table(it.1)) {
             add_missing_legacy_rows(&leadership, backup, record, table).await?;
+        }
+        for tenant in backup.manifest.tenants.keys() {
+            let table = restore.visible.get(&format!("{tenant}/{PROGRESS_TABLE_NAME}"));
+            if let Some(table) = table.filter(|it| is_progress_table(it)) {
+                retract_obsolete_progress(&leadership, table).await?;
+            }
         }
         let hidden = destinations.iter().map(|it| &it.collection);
         let progress_tables = Vec::from_iter(hidden.filter(|it| is_progress_table(it)));

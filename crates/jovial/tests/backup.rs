@@ -1364,14 +1364,13 @@ fn retract_the_definitions_of_dropped_views_in_a_restore() {
     cluster.run(&["backup", &backup]);
     cluster.run(&["collection", "drop", "acme/all", "acme/orders"]);
     cluster.run(&["restore", &backup]);
-    assert_eq!(count_rows(&cluster, "system/views"), 1);
+    assert_eq!(["system/views", "acme/_imports"].map(|name| count_rows(&cluster, name)), [1, 2]);
     for table in tables {
         assert_eq!(cluster.run(&["import", table, &rows])[0]["skipped_row_count"], 4);
     }
 }
 
 #[test]
-#[should_panic(expected = "the progress of a dropped table remains")]
 fn retract_the_import_progress_of_a_dropped_table_without_a_restore() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let import = ["import", "acme/orders", &files.write_rows("rows", 4)];
