@@ -10,7 +10,8 @@
   otherwise never catch up.
 - **Test:** `skip_only_the_gap_that_source_left_during_outage_of_worker`.
 - **Open:** Skipping the times between two gaps breaks the promise that a worker's crash loses no timestamp. They are refused, never wrong.
-  `compute_time_between_two_gaps_of_one_backlog` is expected to fail.
+  `compute_time_between_two_gaps_of_one_backlog`, `match_inputs_around_every_gap_of_a_backlog` and the two tests of
+  `check_end_of_extended_gap` are expected to fail.
 - **Attempt:** In `1fa34f1`, a listen could cross a gap, so that the view kept its state. It was reverted, since a tester found three hangs in it:
   a view rebuilt itself while a gap ended in the future, never caught up if gaps began at another input's updates, and stopped at 1,024 gaps
   within its retention.

@@ -555,6 +555,115 @@ async fn compute_time_between_two_gaps_of_one_backlog() {
     assert_eq!(result.unwrap(), ["first"]);
 }
 
+/// See journal/bugs/source-gap-widens-in-view.md.
+#[tokio::test]
+#[should_panic(expected = "the history of collection t/view was not computed")]
+async fn match_inputs_around_every_gap_of_a_backlog() {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    let client = fixture.fleet.client.clone();
+    let writer = fixture.load_source("t/source", "first", fixture.get_timestamp().await).await;
+    fixture.separate_source(writer.source()).await;
+    let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+    let downstream = fixture.create_view("t/downstream", "union", &["t/view"]).await;
+    for collection in [writer.source(), &fixture.table, &view, &downstream] {
+        client.set_retention(collection, HOUR).await.unwrap();
+    }
+    let start = fixture.get_timestamp().await.max(writer.upper());
+    writer.compare_and_append(writer.upper(), start.next(), Vec::new()).await.unwrap();
+    fixture.read_values(&downstream, ReadTime::At(start)).await.unwrap();
+    fixture.fleet.cluster.services[worker].kill();
+    let mut gaps = Vec::new();
+    for index in 0..20 {
+        // The table's updates in one of the gaps take several pages.
+        let value = format!("table-{index}").repeat(if index == 10 { 40_000 } else { 1 });
+        for diff in [2, -1, -1] {
+            fixture.commit_rows(&build_rows(&value, diff)).await;
+        }
+        fixture.commit_rows(&build_rows(&format!("inside-{index}"), 1)).await;
+        let gap_end = fixture.commit_rows(&build_rows(&format!("end-{index}"), 1)).await;
+        fixture.commit_rows(&build_rows(&format!("between-{index}"), 1)).await;
+        let last_commit = fixture.commit_rows(&build_rows(&format!("last-{index}"), 1)).await;
+        let mut append = writer.begin_append();
+        append.set_readable_from(gap_end);
+        append.write(gap_end, b"key", format!("source-{index}").as_bytes(), 1);
+        gaps.push((writer.upper(), gap_end));
+        // A gap that starts exactly at a commit may take a rebuild.
+        let upper = if index % 7 == 0 { last_commit } else { last_commit.next() };
+        append.compare_and_append(writer.upper(), upper).await.unwrap();
+    }
+    fixture.fleet.spawn_worker("c1").unwrap();
+
+    for output in [&view, &downstream] {
+        for time in gaps.iter().flat_map(|(start, end)| [start.previous(), *end]).map(ReadTime::At)
+        {
+            let mut expected = fixture.read_values(writer.source(), time).await.unwrap();
+            expected.extend(fixture.read_values(&fixture.table, time).await.unwrap());
+            expected.sort();
+            assert_eq!(fixture.read_values(output, time).await.unwrap(), expected);
+        }
+        let mut output_gaps = client.describe_collection(output).await.unwrap().gaps;
+        output_gaps.retain(|(_, end)| *end > start);
+        assert_eq!(output_gaps, gaps);
+    }
+}
+
+/// The view waits for a lagging input at the end of another's gap, and that input then skips further.
+async fn check_end_of_extended_gap(is_worker_replaced: bool) {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    let leading = fixture.load_source("t/leading", "first", fixture.get_timestamp().await).await;
+    let lagging = fixture.load_source("t/lagging", "second", fixture.get_timestamp().await).await;
+    let view = fixture.create_view("t/view", "union", &["t/leading", "t/lagging"]).await;
+    for collection in [leading.source(), lagging.source(), &view] {
+        fixture.fleet.client.set_retention(collection, HOUR).await.unwrap();
+    }
+    let upper = fixture.get_timestamp().await.next();
+    for writer in [&leading, &lagging] {
+        writer.compare_and_append(writer.upper(), upper, Vec::new()).await.unwrap();
+    }
+    // A read would make the view ask its inputs for progress through the present.
+    let client = fixture.fleet.client.clone();
+    wait_until(async || client.describe_collection(&view).await.unwrap().upper == upper).await;
+    let gap_ends = [1, 2].map(|offset_ms| upper + Duration::from_millis(offset_ms));
+    wait_until(async || fixture.get_timestamp().await > gap_ends[1]).await;
+    let close_after_gap = async |writer: &WriteHandle, gap_end| {
+        let mut append = writer.begin_append();
+        append.set_readable_from(gap_end);
+        append.write(gap_end, b"key", writer.source().name().as_bytes(), 1);
+        append.compare_and_append(upper, Timestamp::MAX).await.unwrap();
+    };
+    if is_worker_replaced {
+        fixture.fleet.cluster.services[worker].kill();
+    }
+    close_after_gap(&leading, gap_ends[0]).await;
+    if is_worker_replaced {
+        fixture.fleet.spawn_worker("c1").unwrap();
+    }
+    within_timeout(client.wait_for_reader(lagging.source(), upper)).await.unwrap();
+    close_after_gap(&lagging, gap_ends[1]).await;
+
+    let result = fixture.read_values(&view, ReadTime::At(gap_ends[1])).await.map_err(|it| it.kind);
+    assert_ne!(result, Err(ErrorKind::Compacted), "the view skipped the end of the gap");
+    assert_eq!(result.unwrap(), ["first", "second", "t/lagging", "t/leading"]);
+    let result = fixture.read_values(&view, ReadTime::At(gap_ends[0])).await;
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Compacted);
+}
+
+/// See journal/bugs/source-gap-widens-in-view.md.
+#[tokio::test]
+#[should_panic(expected = "the view skipped the end of the gap")]
+async fn compute_end_of_gap_that_a_lagging_input_extends() {
+    check_end_of_extended_gap(false).await;
+}
+
+/// See journal/bugs/source-gap-widens-in-view.md.
+#[tokio::test]
+#[should_panic(expected = "the view skipped the end of the gap")]
+async fn compute_end_of_gap_that_grows_during_a_rebuild() {
+    check_end_of_extended_gap(true).await;
+}
+
 #[tokio::test]
 async fn refuse_view_while_its_unwritten_source_has_got_offsets() {
     let mut fixture = Fixture::start().await;
