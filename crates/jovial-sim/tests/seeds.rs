@@ -61,6 +61,7 @@ fn keep_promises_under_overlapping_faults() {
         "backups",
         "closed sources",
         "commits during a re-creation",
+        "interrupted restores",
         "membership changes",
         "moves",
         "mutations that reached a node after their lease's end",
@@ -72,6 +73,7 @@ fn keep_promises_under_overlapping_faults() {
         "reads under a hold",
         "repeated requests",
         "requests refused as overloaded",
+        "restores",
         "resumed listens",
         "staged transactions",
     ] {

@@ -9,7 +9,7 @@ use jovial_core::storage::StorageEvent;
 use jovial_proto::admin::TimelineBounds;
 use jovial_types::{GroupId, NodeId};
 
-use super::{Fault, Injector};
+use super::{Fault, HOUR_MICROS, Injector};
 use crate::network::{Cut, CutMode};
 use crate::node::{Disk, DiskLoss, Node};
 use crate::simulation::Simulation;
@@ -61,15 +61,25 @@ pub async fn force_recovery(simulation: Simulation) {
 }
 
 impl Injector {
-    /// Returns the median clock, which `recover quorum` collects, and the operator's `--min-timestamp`.
-    /// That is given only if the median was set back since `cut_at`, and is its reading before the step.
+    /// Returns the median clock, which `recover quorum` collects, and the operator's answer to its question.
+    /// That is `--trust-clocks` unless most clocks were set back since `cut_at`. The operator knows no
+    /// timestamp, so `--min-timestamp` allows for the greatest error of the clocks, both then and now.
     fn compute_timeline_bounds(&self, cut_at: Duration) -> TimelineBounds {
         let wall_clock = self.read_median_clock();
-        let world = self.simulation.world();
-        let steps = world.environment.invariants.timeline.backward_steps.iter();
-        let missed_steps =
-            steps.filter(|(stepped_at, _)| *stepped_at + CLOCK_SAMPLE_INTERVAL >= cut_at);
-        let min_timestamp = missed_steps.map(|(_, reading)| *reading).max().unwrap_or_default();
+        let set_back_at = self
+            .simulation
+            .world()
+            .environment
+            .invariants
+            .timeline
+            .backward_steps
+            .last()
+            .map(|it| it.0);
+        if set_back_at.is_none_or(|it| it + CLOCK_SAMPLE_INTERVAL < cut_at) {
+            return TimelineBounds { wall_clock, ..TimelineBounds::default() };
+        }
+        self.simulation.record_coverage("recoveries with a minimum timestamp");
+        let min_timestamp = wall_clock + 2 * Duration::from_micros(HOUR_MICROS.unsigned_abs());
         TimelineBounds { wall_clock, min_timestamp }
     }
 
