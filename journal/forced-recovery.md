@@ -1,5 +1,37 @@
 # What a forced recovery and a restore may assume
 
+## What is refused
+
+**Problem.** Release 0.5.0 refused only the tables for which it had evidence of a loss. It had four rules for that: unconfirmed writes, a copy older than
+the catalog's arrival, the latest write to any moved table, and shared commits. Each of the first three was added for a bug, and four cases were left: a
+refused append and refused metadata were served, a source's upper fell unreported, and an intact partition served a frozen copy with half a transaction.
+The evidence is the weak point, because the disaster destroys it.
+
+| Option | Verdict |
+|---|---|
+| Extend the four rules to sources, metadata and intact partitions | An acknowledged write that only the lost disks had leaves no evidence at all, so its collection would still be served unnamed |
+| Skip the refusal if the survivor was current | It cannot know: the other two were a quorum without it |
+| Name the collections, and serve them | A client that restarts before the operator has read the list acts on lost state |
+| Refuse everything in the cluster | One lost partition would stop the tenants of all others |
+| **Refuse every collection of a rebuilt partition, every frozen copy, and the tables of shared commits** | Chosen. The first two need no evidence, and the third has its evidence on intact disks |
+
+Each partition marks its frozen copies when it records a loss, which precedes any adoption by the catalog. That needs no new stored field or
+catalog message. It also refuses a collection that was in a harmless move at that instant. A rebuilt partition marks its collections when it resumes,
+not when it is forced, so that it includes those that the catalog made it create again.
+
+A refusal covers whatever reveals state: reads at any time, descriptions, preconditions, metadata versions and write handles. Blind writes reveal none, so
+they go on. Views are refused like any source, since their uppers fall too.
+
+**Cost.** Every recovery of a partition needs `recover accept`. Until then, a call that describes many collections fails if one is refused, as the
+console's list of frontiers does. The three old rules remain, in `losses/version_3.rs`, only so that 0.5.0's log entries replay.
+
+**Model.** `forced_recovery` finds a counterexample of at most four steps without each part. Its first property was too strong: a table that moves after
+a shared commit, and then loses every later copy, lacks its part of a commit that no rebuilt partition took part in. That table is refused or dropped, but
+its partner is exact and is served. Naming the partner would need a record of commits by table, where there is one by partition.
+
+**Simulator.** Its recoveries rebuild every partition, so they refuse everything. It checks that, and then accepts the tables without a shared commit
+and compares those. A frozen copy in an intact partition has a unit test.
+
 ## The lost timestamps
 
 **Problem.** While one node was down, the others' clocks stepped an hour forward and back. After `recover quorum`, a commit was 3,523 s below an

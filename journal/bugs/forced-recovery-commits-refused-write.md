@@ -12,11 +12,6 @@
   highest of those is named, and refused until `recover accept`. A table of idempotency keys is treated like any other.
 - **Cost:** A recovery also names the tables that were written just before the survivor's log ends, although those writes were usually acknowledged.
   That is one round of replication under load, and at most 400 ms otherwise, since an idle leader logs an entry that often. No format changes.
-- **Tests:** `refuse_a_table_with_an_unconfirmed_write_or_vote_until_it_is_accepted`, `serve_a_table_whose_last_write_a_later_entry_confirms`
-
-## Open: appends and metadata
-
-By the code, a refused append or metadata change among those entries takes effect too. The source gets a gap over the append's times and a
-higher history version, and the metadata a new version, but neither is named. The proof above applies to both. Refusing them was not attempted:
-the mechanism covers only reads of tables, nearly every running view has an unconfirmed append, and a description has no refusal for one collection.
-`refuse_a_source_with_an_unconfirmed_append` and `refuse_a_collection_with_unconfirmed_metadata` are expected to fail.
+- **Later fix:** A refused append or metadata change took effect too, and was not named. A recovery now [refuses every collection](../forced-recovery.md) of
+  a rebuilt partition, which replaces this rule.
+- **Tests:** `refuse_every_collection_of_a_rebuilt_partition_until_it_is_accepted`, `refuse_sources_and_metadata_of_a_rebuilt_partition_until_all_are_accepted`

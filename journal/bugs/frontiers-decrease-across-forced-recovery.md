@@ -9,4 +9,5 @@
   The manual now states the exception.
 - **Check:** In two runs with decreased frontiers, 286 reads of a table and its view were repeated after the recovery, and again once the view had
   resumed. Each gave its earlier rows or `compacted`. The simulator's recovery profile checks the same. A lost append ahead of the present remains a known issue.
-- **Test:** `keep_the_upper_of_a_source_across_a_forced_recovery` is expected to fail.
+- **Later fix:** Every collection of a rebuilt partition is [named, and refused until it is accepted](../forced-recovery.md).
+- **Test:** `refuse_sources_and_metadata_of_a_rebuilt_partition_until_all_are_accepted`.

@@ -13,3 +13,5 @@
 - **Not covered:** The rule applies to rebuilt partitions only. An intact partition that had no quorum during several moves may keep an outdated
   frozen copy, which a rebuilt catalog adopts if every later copy is lost. This comes from the code, and was not reproduced.
 - **Tests:** `refuse_every_table_if_a_moved_table_was_written_in_the_lost_interval`, `refuse_a_frozen_copy_if_a_moved_table_was_written_after_its_freeze`
+
+This rule and its tests were replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).

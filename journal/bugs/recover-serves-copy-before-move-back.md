@@ -12,3 +12,5 @@ were lost. After a recovery from the replaced voter, both tables were readable, 
 **Cost.** It is refused even if nothing was written to it elsewhere.
 
 **Test.** `refuse_a_copy_from_before_the_table_left_and_returned`.
+
+This rule and its tests were replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).

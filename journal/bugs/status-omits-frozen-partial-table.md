@@ -5,7 +5,7 @@
 - **Cause.** The status skipped frozen copies. When a recovery loses an import, the only copy is frozen until its origin has applied the undone move.
 - **Fix.** A partition also lists a frozen partial table whose destination has lost an interval since the freeze. The client removes duplicate names.
 - **Cost.** None.
-- **Not covered.** Only leaders list tables, so a table is missing while its partition changes its leader. So is one that was already frozen for
-  a move between two intact partitions, until that move ends. `recover quorum` names both.
-  `list_a_partial_table_that_moves_between_intact_partitions` shows the second case, and is expected to fail. The first has no test.
-- **Test.** `list_a_frozen_partial_table_only_if_its_destination_has_lost_an_interval`.
+- **Later fix.** A table was still missing during a move between intact partitions, and while its partition had no leader. Every replica now
+  lists its collections, including each frozen copy with a shared commit, and the status takes the leader's list or else the most current one.
+- **Tests.** `list_a_frozen_copy_only_if_its_destination_has_lost_an_interval`, `list_a_partial_table_that_moves_between_intact_partitions` and
+  `list_a_partial_table_in_the_status_until_it_is_accepted`.
