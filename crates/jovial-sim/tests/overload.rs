@@ -16,7 +16,6 @@ fn keep_goodput_in_a_burst_below_the_peak() {
 }
 
 #[test]
-#[should_panic(expected = "goodput is too low")]
 fn keep_goodput_in_a_burst_of_three_times_the_peak() {
     assert_goodput_survives(5.0);
 }

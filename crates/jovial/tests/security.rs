@@ -627,7 +627,9 @@ async fn end_open_connection_of_revoked_credential() {
     let end = tokio::time::timeout(TIMEOUT, revoked_reader.receive::<ResponseFrame>());
     assert!(end.await.unwrap().is_err());
     assert!(connect(&revoked).await.is_err());
-    valid_sender.send(&(1u64, Request::Admin(AdminRequest::Ping))).unwrap();
+    valid_sender
+        .send(&jovial_proto::RequestFrame::new(1, Request::Admin(AdminRequest::Ping)))
+        .unwrap();
     assert!(valid_reader.receive::<ResponseFrame>().await.unwrap().result.is_ok());
 }
 

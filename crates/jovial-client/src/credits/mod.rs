@@ -190,12 +190,14 @@ impl State {
         self.in_flight.get_required_size(now, flow).is_some_and(|size| size <= self.window.size())
     }
 
-    fn start_send(&mut self, now: Instant, flow: Flow) {
+    /// Returns the smallest window in which the send would have started.
+    fn start_send(&mut self, now: Instant, flow: Flow) -> usize {
         if self.in_flight.count == 0 {
             self.silent_since = now;
         }
-        self.window.record_send(self.in_flight.get_required_size(now, flow).unwrap_or(0));
+        let used_size = self.in_flight.get_required_size(now, flow).unwrap_or(0);
         self.in_flight.add_send(now, flow);
+        used_size
     }
 
     /// Gives the free credits to waiters.
@@ -307,8 +309,8 @@ impl Credits {
         if state.backlogs.contains_key(&flow) || !state.can_start(now, flow) {
             return None;
         }
-        state.start_send(now, flow);
-        Some(Credit { state: Some(self.state.clone()), flow, sent_at: now })
+        let used_size = state.start_send(now, flow);
+        Some(Credit { state: Some(self.state.clone()), flow, sent_at: now, used_size })
     }
 
     /// Waits for a credit, and fails with `Overloaded` at `deadline`. `follows_outage` tells that the
@@ -330,7 +332,12 @@ impl Credits {
         if state.unclaimed.remove(&id).is_none() {
             state.start_send(now, flow);
         }
-        Ok(Credit { state: Some(self.state.clone()), flow, sent_at: now })
+        Ok(Credit {
+            state: Some(self.state.clone()),
+            flow,
+            sent_at: now,
+            used_size: state.window.size(),
+        })
     }
 
     fn enqueue_waiter(&self, flow: Flow, wake: oneshot::Sender<()>, follows_outage: bool) -> u64 {
@@ -399,6 +406,7 @@ pub(crate) struct Credit {
     state: Option<Arc<Mutex<State>>>,
     flow: Flow,
     sent_at: Instant,
+    used_size: usize,
 }
 
 impl Credit {
@@ -407,7 +415,7 @@ impl Credit {
         let Some(state) = self.state.take() else { return };
         let (mut state, now) = (state.lock(), Instant::now());
         let queue_delay = (now - self.sent_at).saturating_sub(service_time);
-        state.window.record_answer(now, self.sent_at, queue_delay);
+        state.window.record_answer(now, (self.sent_at, self.used_size), queue_delay);
         state.in_flight.remove_send(self.flow, Some(now));
         state.silent_since = now;
         state.retry_budget = (state.retry_budget + 1).min(MAX_RETRY_COUNT * ANSWERS_PER_RETRY);

@@ -27,7 +27,7 @@ struct Round {
     latency_sum: Duration,
     delay_sum: Duration,
     min_delay: Duration,
-    /// The smallest window in which all of its requests would have started.
+    /// The smallest window in which all of its answered requests would have started.
     used_size: usize,
     is_limited: bool,
 }
@@ -52,8 +52,6 @@ pub struct Window {
     /// The lowest queue delays of the latest two rounds.
     min_delays: [Duration; 2],
     queue_seen_at: Option<Instant>,
-    /// Earlier sends do not show the effect of the latest reduction.
-    reduced_at: Instant,
 }
 
 impl Window {
@@ -63,7 +61,6 @@ impl Window {
             round: Round::new(now),
             min_delays: [Duration::ZERO; 2],
             queue_seen_at: None,
-            reduced_at: now,
         }
     }
 
@@ -74,11 +71,6 @@ impl Window {
     /// Returns `false` while the window can still grow to what the calls need.
     pub fn is_saturated(&self, now: Instant) -> bool {
         self.size == MAX_SIZE || self.queue_seen_at.is_some_and(|at| now < at + SATURATION_DURATION)
-    }
-
-    /// Records a send that needed a window of `required_size`.
-    pub fn record_send(&mut self, required_size: usize) {
-        self.round.used_size = self.round.used_size.max(required_size);
     }
 
     /// Records that a request waits for the window.
@@ -92,10 +84,14 @@ impl Window {
         if now < self.round.started_at + 2 * delay { delay } else { Duration::ZERO }
     }
 
-    pub fn record_answer(&mut self, now: Instant, sent_at: Instant, queue_delay: Duration) {
-        if sent_at < self.reduced_at {
-            return;
-        }
+    /// `used_size` is the smallest window in which the send would have started.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        (sent_at, used_size): (Instant, usize),
+        queue_delay: Duration,
+    ) {
+        self.round.used_size = self.round.used_size.max(used_size);
         self.round.answer_count += 1;
         self.round.latency_sum += now - sent_at;
         self.round.delay_sum += queue_delay;
@@ -116,8 +112,8 @@ impl Window {
         let factor = (round.latency_sum - round.delay_sum + allowed_delay)
             .div_duration_f64(round.latency_sum);
         let size = if round.delay_sum > allowed_delay {
-            self.reduced_at = now;
-            (self.size.min(round.used_size) as f64 * factor.max(0.5)) as usize
+            // It follows the window of the sends, so answers from before a reduction do not repeat it.
+            self.size.min((round.used_size as f64 * factor.max(0.25)) as usize)
         } else if round.is_limited || self.size < DEFAULT_SIZE {
             let growth = if has_queue { (factor - 1.0).min(1.0) / 2.0 } else { 1.0 };
             // A round can be far shorter than the requests that fill the window.

@@ -32,7 +32,7 @@ const MIN_LIMIT: u64 = 32;
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A grant that has changed by less than an eighth is repeated at this interval.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// Less bulk work than this in an interval delays nobody.
+/// Less bulk work, or work of one tenant, than this in an interval delays nobody.
 const MIN_INTERFERING_COST: u64 = 64;
 const MAX_SAMPLE_COUNT: usize = 256;
 
@@ -119,7 +119,9 @@ pub struct GrantController {
     /// Earlier admissions do not show the effect of the latest reduction of `grant.total`.
     reduced_at: Monotonic,
     /// The tenant with most of the write cost if there is one, and its lead (Boyer and Moore).
-    majority_tenant: (u64, u64),
+    vote: (u64, u64),
+    /// The tenant of `vote` when the interval began.
+    majority_tenant: u64,
     /// The sum of the gateways' `in_flight`.
     in_flight: [u64; 2],
     base_latency: Option<Duration>,
@@ -158,7 +160,7 @@ impl GrantController {
         (load.peak[index], load.used_at) = (load.peak[index].max(load.in_flight[index]), now);
         self.interval.bulk_cost += u64::from(class.is_bulk()) * charge.cost;
         if matches!(class, WorkClass::Write | WorkClass::BulkWrite) {
-            let (tenant, lead) = &mut self.majority_tenant;
+            let (tenant, lead) = &mut self.vote;
             if *tenant == charge.flow.key {
                 *lead += charge.cost;
             } else if *lead >= charge.cost {
@@ -168,7 +170,8 @@ impl GrantController {
             }
             if class == WorkClass::Write {
                 self.interval.write_cost += charge.cost;
-                self.interval.majority_cost += u64::from(*tenant == charge.flow.key) * charge.cost;
+                self.interval.majority_cost +=
+                    u64::from(self.majority_tenant == charge.flow.key) * charge.cost;
             }
         }
         let min_total = self.get_min_total();
@@ -192,7 +195,7 @@ impl GrantController {
         let samples = match flow.class {
             _ if !is_logged || admitted_at < self.reduced_at => return,
             WorkClass::BulkWrite => &mut self.interval.bulk_writes,
-            WorkClass::Write if flow.key == self.majority_tenant.0 => &mut self.interval.majority,
+            WorkClass::Write if flow.key == self.majority_tenant => &mut self.interval.majority,
             WorkClass::Write => &mut self.interval.others,
             _ => return,
         };
@@ -206,7 +209,7 @@ impl GrantController {
 
     /// Records the latency of a small write of `tenant` whose gateway this node was.
     pub fn record_forwarded_write(&mut self, tenant: u64, latency: Duration) {
-        if tenant != self.majority_tenant.0 {
+        if tenant != self.majority_tenant {
             self.interval.forwarded.add_latency(latency);
         }
     }
@@ -226,7 +229,7 @@ impl GrantController {
             return Vec::new();
         }
         self.updated_at = now;
-        self.majority_tenant.1 /= 2;
+        (self.majority_tenant, self.vote.1) = (self.vote.0, self.vote.1 / 2);
         let (mut interval, previous, max) =
             (std::mem::take(&mut self.interval), self.grant, self.max_grant);
         let is_active =
@@ -250,7 +253,8 @@ impl GrantController {
         }
 
         let tail = interval.others.get_percentile(90).or(interval.forwarded.get_percentile(90));
-        let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost;
+        let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost
+            && interval.majority_cost >= MIN_INTERFERING_COST;
         if let Some(tail) = tail
             && (!has_dominant_tenant || previous.dominant.min(used) <= MIN_LIMIT)
         {

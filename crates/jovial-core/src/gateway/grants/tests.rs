@@ -119,3 +119,28 @@ fn keep_latency_of_others_beside_dominant_tenant_or_bulk_load() {
         );
     }
 }
+
+#[test]
+fn widen_dominant_share_again_if_least_share_does_not_help_others() {
+    let mut model = Model::new(2, 100);
+    model.run_load(WorkClass::Write, 1, 4);
+    // The base latency stays low, as on a node whose disk is slow for most syncs.
+    model.delay = Duration::from_millis(20);
+    let summary = model.run_load(WorkClass::Write, 1, 4);
+    assert!(summary.busy_percent >= 90, "{summary:?}");
+}
+
+#[test]
+fn limit_dominant_tenant_for_writes_that_node_only_forwards() {
+    for (forwarded_latency_ms, is_limited) in [(3, false), (30, true)] {
+        let mut controller = GrantController::new(Grant::default().total);
+        let charge = Charge { flow: Flow { class: WorkClass::Write, key: 1 }, cost: 500 };
+        for now in (0..4).map(|index| UPDATE_INTERVAL * index) {
+            let work = controller.begin_work(now, NodeId(1), charge);
+            controller.finish_work(now + 2 * STEP, work, true);
+            controller.record_forwarded_write(2, Duration::from_millis(forwarded_latency_ms));
+            controller.update_grant(now + UPDATE_INTERVAL, Duration::ZERO);
+        }
+        assert_eq!(controller.grant().dominant < 500, is_limited);
+    }
+}

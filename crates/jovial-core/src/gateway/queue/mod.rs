@@ -135,8 +135,7 @@ impl<T> Default for GatewayQueue<T> {
 }
 
 impl<T> GatewayQueue<T> {
-    #[cfg(test)]
-    pub fn count_waiters(&self) -> usize {
+    fn count_waiters(&self) -> usize {
         self.leaders.values().map(|leader| leader.waiters.len()).sum()
     }
 
@@ -233,8 +232,13 @@ impl<T> GatewayQueue<T> {
     }
 
     /// Removes the requests that have waited too long, and returns each with the leader that it waited for.
-    /// Also ends the grants that were not repeated.
+    /// Also ends the grants that were not repeated, and takes back the credits of requests past their deadlines.
     pub fn take_expired(&mut self, now: Monotonic) -> Vec<(Caller, NodeId)> {
+        if self.count_waiters() > 0 {
+            for (_, ticket) in Vec::from_iter(self.tickets.extract_if(|_, it| now >= it.deadline)) {
+                self.return_credits(&ticket);
+            }
+        }
         let mut expired = Vec::new();
         for node in Vec::from_iter(self.leaders.keys().copied()) {
             let leader = self.leaders.get_mut(&node).expect("it was listed above");

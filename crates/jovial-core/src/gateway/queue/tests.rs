@@ -130,6 +130,14 @@ fn refuse_after_half_of_timeout_and_return_partial_credits() {
 }
 
 #[test]
+fn take_back_credits_of_requests_past_their_deadline() {
+    let mut fixture = Fixture::new(GRANT);
+    assert_eq!(fixture.submit_writes(1, &[1], 46).len(), 45);
+    assert_eq!(fixture.queue.take_expired(NOW + TIMEOUT).len(), 1);
+    fixture.assert_idle();
+}
+
+#[test]
 fn end_grant_that_is_not_repeated() {
     let mut fixture = Fixture::new(GRANT);
     fixture.queue.take_expired(NOW + GRANT_TIMEOUT);
