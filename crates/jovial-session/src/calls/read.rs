@@ -46,7 +46,9 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         let names = list_names(&request.targets)?;
         caller.authorize_collections(&names)?;
-        check_entry_count("history_versions", request.history_versions.len(), MAX_TARGETS)?;
+        if !request.history_versions.is_empty() {
+            check_entry_count("history_versions", request.history_versions.len(), MAX_TARGETS)?;
+        }
         let versions = request.history_versions.values().copied().chain(request.history_version);
         let versions = Vec::from_iter(versions);
         let mut result = retry_stale_names(|| async {
