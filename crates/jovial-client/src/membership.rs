@@ -36,7 +36,7 @@ pub struct Member {
 
 impl From<control::Member> for Member {
     fn from(control::Member { lease, owner, is_leaving }: control::Member) -> Self {
-        let Owner { kind, name, cluster, host, pid, address } = owner;
+        let Owner { kind, name, cluster, host, pid, address, .. } = owner;
         Self { lease, kind, name, cluster, address, host, pid, is_leaving }
     }
 }

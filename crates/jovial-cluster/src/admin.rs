@@ -7,7 +7,7 @@ use jovial_net::{AddressMap, Hello, Purpose, Security};
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{Bootstrap, ClusterSecret, Floors};
 use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_types::{ClusterVersion, Error, ErrorKind, Result};
 
 /// Sends each request on a new connection, with no retry.
 #[derive(Clone, Debug)]
@@ -98,8 +98,13 @@ pub async fn initialize_cluster(
         }
     }))
     .await?;
+    let statuses =
+        try_join_all(addresses.iter().map(|address| client.get_node_status(address))).await?;
+    let cluster_version =
+        statuses.iter().map(|it| it.max_cluster_version).fold(ClusterVersion::LATEST, Ord::min);
     let secret = ClusterSecret(rand::random());
-    let request = AdminRequest::Initialize(Bootstrap { cluster_id, secret, nodes, floors });
+    let request =
+        AdminRequest::Initialize(Bootstrap { cluster_id, secret, nodes, floors, cluster_version });
     let results = addresses.iter().map(|address| client.call(address, request.clone()));
     match futures::future::join_all(results).await.into_iter().find_map(Result::err) {
         None => Ok(cluster_id),

@@ -70,6 +70,11 @@ impl Connection {
         matches!(transport, Either::Right(Either::Left(_)))
     }
 
+    /// Returns `None` if a channel carries the connection, or it is closed.
+    pub fn get_remote_ip_address(&mut self) -> Option<std::net::IpAddr> {
+        Some(self.get_socket()?.peer_addr().ok()?.ip())
+    }
+
     /// Returns `None` if a channel carries the connection.
     fn get_socket(&mut self) -> Option<&mut TcpStream> {
         let transport = match &mut self.stream {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jovial_types::{GroupId, NodeId, Timestamp};
+use jovial_types::{ClusterVersion, GroupId, NodeId, ProcessVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Bootstrap, NodeAddress};
@@ -25,6 +25,8 @@ pub enum AdminRequest {
     ForceSoleVoter(Vec<GroupId>, TimelineBounds),
     /// Returns `InstanceId`.
     GetInstanceId,
+    /// Returns `Processes`: up to 4096 of the connected clients and relays, from the oldest version on.
+    ListProcesses,
     /// Returns `Reachability`: what this node finds at the address that another one advertises.
     ProbeAddress(String),
     /// Returns the `Losses` of each partition that the node leads, unless they may still change.
@@ -51,6 +53,7 @@ pub enum AdminResponse {
     Prepared(NodeAddress),
     NodeStatus(Box<NodeStatus>),
     InstanceId(u64),
+    Processes(Vec<ConnectedProcess>),
     /// The id of the process at the address, or why no connection to it opens.
     Reachability(Result<u64, String>),
     Losses(Vec<PartitionLosses>),
@@ -107,6 +110,16 @@ pub struct PartitionLosses {
     pub refused: Vec<RefusedCollection>,
 }
 
+/// A client or a relay that has a connection to a node.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ConnectedProcess {
+    pub version: ProcessVersion,
+    pub principal: String,
+    /// `None` behind a relay.
+    pub ip_address: Option<String>,
+    pub pid: u32,
+}
+
 /// What one node knows about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -119,6 +132,10 @@ pub struct NodeStatus {
     pub address: String,
     /// The release of the `jovial` binary.
     pub version: String,
+    /// The highest cluster version that the binary supports.
+    pub max_cluster_version: ClusterVersion,
+    /// The cluster version that the data directory is marked with.
+    pub cluster_version: ClusterVersion,
     pub pid: u32,
     /// A random number that is drawn at each start of the process.
     pub instance_id: u64,

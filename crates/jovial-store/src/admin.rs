@@ -32,6 +32,7 @@ pub async fn handle_admin_request(
     match request {
         AdminRequest::Ping => Ok(AdminResponse::Pong),
         AdminRequest::GetInstanceId => Ok(AdminResponse::InstanceId(node.instance_id)),
+        AdminRequest::ListProcesses => Ok(AdminResponse::Processes(node.versions.list_processes())),
         AdminRequest::ProbeAddress(address) => crate::reachability::probe_address(node, &address)
             .await
             .map(AdminResponse::Reachability),
@@ -103,6 +104,8 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         is_blank: node.initializer.is_blank(),
         address: node.config.get_node_address().address,
         version: env!("CARGO_PKG_VERSION").into(),
+        max_cluster_version: jovial_types::ClusterVersion::LATEST,
+        cluster_version: node.versions.get_cluster_version(),
         pid: std::process::id(),
         instance_id: node.instance_id,
         cpu_time: Duration::from_micros(

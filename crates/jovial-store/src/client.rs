@@ -42,6 +42,7 @@ struct ClientConnection {
     node: Arc<Node>,
     client: Arc<ClientHandle>,
     is_heartbeat: bool,
+    version: jovial_types::ProcessVersion,
     verified_tokens: VerifiedTokens,
     /// The entries of each subscription, by request id.
     subscriptions: FxHashMap<u64, PoolShare>,
@@ -64,6 +65,7 @@ pub async fn serve_client(
     if connection.enable_keepalive().is_err() {
         return;
     }
+    let version = connection.remote().version.clone();
     let (reader, sender) =
         connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
     node.client_limits.responses.add_connection(id, sender.clone());
@@ -81,6 +83,7 @@ pub async fn serve_client(
         node,
         client: Arc::new(client),
         is_heartbeat,
+        version,
         verified_tokens: VerifiedTokens::default(),
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
@@ -192,6 +195,10 @@ impl ClientConnection {
             );
             return Err(Rejection::Failed(Error::overloaded(message, Duration::from_millis(100))));
         }
+        let versions = &self.node.versions;
+        versions.check_process(&self.version).map_err(Rejection::Failed)?;
+        jovial_net::check_request_version(&request, versions.get_cluster_version())
+            .map_err(Rejection::Failed)?;
         match request {
             Request::Admin(request) => self.route_admin_request(id, request),
             Request::Control(request) => self.route_control_request(id, request, frame_bytes),

@@ -13,17 +13,17 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use jovial_proto::control::{Bootstrap, ClusterSecret, Topology};
-use jovial_types::NodeId;
+use jovial_types::{ClusterVersion, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The version of the `identity` file stands for the whole directory. It rises with every release
-/// that stores something that the previous one cannot read, which then refuses to start.
-const FORMAT_VERSION: u32 = 5;
+/// The version of the `identity` file stands for the whole directory. It is the cluster version, so a
+/// release that cannot read the directory refuses to start.
+const FORMAT_VERSION: u32 = ClusterVersion::LATEST.0;
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// The identity cannot be recovered from peers, since it says which they are.
 const IDENTITY_COPY_NAME: &str = "identity.copy";
@@ -56,6 +56,8 @@ pub struct Identity {
 pub struct DataDirectory {
     path: PathBuf,
     _lock: File,
+    /// The version of the files that it writes.
+    version: AtomicU32,
     /// The damaged copies of the identity that were found, and the missing `identity` files.
     pub corruption_count: AtomicU64,
 }
@@ -75,7 +77,12 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => bail!("{}: another process is using it", context()),
             result => result.with_context(context)?,
         }
-        Ok(Self { path: path.into(), _lock: lock, corruption_count: AtomicU64::new(0) })
+        Ok(Self {
+            path: path.into(),
+            _lock: lock,
+            version: AtomicU32::new(ClusterVersion::OLDEST.0),
+            corruption_count: AtomicU64::new(0),
+        })
     }
 
     pub fn get_log_path(&self) -> PathBuf {
@@ -93,7 +100,12 @@ impl DataDirectory {
         let copy = copy.ok().flatten();
         let identity = match (self.read_record::<Identity>("identity"), copy) {
             (Ok(Some((version, identity))), copy) => {
-                if version == FORMAT_VERSION && copy.is_none_or(|(_, copy)| copy != identity) {
+                // No checksum covers the version. A finalization that only one copy has is repeated.
+                let copy_version = copy.as_ref().map_or(version, |(version, _)| *version);
+                self.raise_version(ClusterVersion(version.min(copy_version)));
+                if version >= ClusterVersion::OLDEST.0
+                    && copy.is_none_or(|(_, copy)| copy != identity)
+                {
                     // A full disk must not keep the node from starting.
                     let _ = self.write_record(IDENTITY_COPY_NAME, &identity);
                 }
@@ -102,7 +114,8 @@ impl DataDirectory {
             (Err(error), _) if error.is::<UnsupportedVersion>() && !self.has_damaged_version() => {
                 return Err(error);
             }
-            (_, Some((_, identity))) => {
+            (_, Some((version, identity))) => {
+                self.raise_version(ClusterVersion(version));
                 tracing::error!(
                     "the identity file is corrupt or missing, and is restored from its copy"
                 );
@@ -133,10 +146,19 @@ impl DataDirectory {
             || (identity.len() == copy.len() && differences.sum::<u32>() == 1)
     }
 
-    /// Returns whether an earlier release wrote the identity. [`Self::write_identity`] ends that.
+    /// Returns whether the identity is too old for a rolling upgrade. [`Self::write_identity`] ends that.
     pub fn is_outdated(&self) -> Result<bool> {
         let record = self.read_record::<Identity>("identity")?;
-        Ok(record.is_some_and(|(version, _)| version < FORMAT_VERSION))
+        Ok(record.is_some_and(|(version, _)| version < ClusterVersion::OLDEST.0))
+    }
+
+    pub fn get_version(&self) -> ClusterVersion {
+        ClusterVersion(self.version.load(Ordering::Relaxed))
+    }
+
+    /// Sets the version of later writes. Returns whether it rose.
+    pub fn raise_version(&self, version: ClusterVersion) -> bool {
+        self.version.fetch_max(version.0, Ordering::Relaxed) < version.0
     }
 
     pub fn write_identity(&self, identity: &Identity) -> Result<()> {
@@ -187,7 +209,9 @@ impl DataDirectory {
         let body = serde_json::to_string(record)? + "\n";
         let write = || {
             let mut file = File::create(&temporary_path)?;
-            file.write_all(format!("{}\n{body}", format_header(FORMAT_VERSION, &body)).as_bytes())?;
+            file.write_all(
+                format!("{}\n{body}", format_header(self.get_version().0, &body)).as_bytes(),
+            )?;
             file.sync_all()?;
             std::fs::rename(&temporary_path, &path)?;
             File::open(&self.path)?.sync_all()

@@ -252,7 +252,12 @@ async fn save_changes(
                 if topology.get_node(id).is_none() {
                     bail!("node {id} was removed from the cluster: empty its data directory to join as a new node");
                 }
-                spawn_blocking(move || writer.directory.write_topology(&topology))
+                crate::listener::versions::ensure_supported(&topology)?;
+                let identity = identity.borrow().clone();
+                spawn_blocking(move || {
+                    crate::listener::versions::adopt_cluster_version(&writer, &identity, &topology);
+                    writer.directory.write_topology(&topology)
+                })
             }
         };
         if let Err(error) = saved.await? {

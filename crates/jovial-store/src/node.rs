@@ -40,6 +40,7 @@ pub struct Node {
     pub client_limits: Arc<ClientLimits>,
     pub client_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
+    pub versions: Arc<crate::listener::versions::Versions>,
     pub runtimes: Runtimes,
     pub planes: PlaneMailboxes,
     pub initializer: Initializer,
@@ -142,6 +143,7 @@ pub async fn run_store(
         client_limits,
         client_connection_count: AtomicU64::new(0),
         relayed_connection_count: AtomicU64::new(0),
+        versions: Arc::default(),
         reachability: Mutex::default(),
         member: OnceLock::new(),
     });
@@ -150,6 +152,8 @@ pub async fn run_store(
 
     let mut serve = std::pin::pin!(async {
         let (identity, topology) = join::establish_identity(&node).await?;
+        crate::listener::versions::ensure_supported(&topology)?;
+        crate::listener::versions::adopt_cluster_version(&node, &identity, &topology);
         Member::run(&node, identity, topology).await
     });
     let hand_over = async {

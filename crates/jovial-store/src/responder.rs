@@ -54,7 +54,15 @@ impl ClientHandle {
             _ => None,
         };
         counter.map(|counter| counter.fetch_add(1, Ordering::Relaxed));
-        self.limits.responses.enqueue_frame(&self.sender, frame);
+        let responses = &self.limits.responses;
+        if responses.enqueue_frame(&self.sender, frame).is_none() && !self.sender.is_closed() {
+            let message = "the client's release cannot read the response, so upgrade it";
+            let error = jovial_types::Error::new(ErrorKind::Indeterminate, message);
+            responses.enqueue_frame(
+                &self.sender,
+                &ResponseFrame::new(frame.id, Err(Rejection::Failed(error))),
+            );
+        }
     }
 }
 

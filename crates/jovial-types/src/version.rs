@@ -15,6 +15,15 @@ impl ClusterVersion {
     pub const OLDEST: Self = Self(5);
     /// The version that the Rust types have.
     pub const LATEST: Self = Self(5);
+
+    /// Returns the version in the header of its log entries and checkpoints.
+    pub const fn to_stored_version(self) -> u8 {
+        self.0 as u8 - 1
+    }
+
+    pub const fn from_stored_version(version: u8) -> Self {
+        Self(version as u32 + 1)
+    }
 }
 
 const _: () = assert!(matches!(ClusterVersion::LATEST.0 - ClusterVersion::OLDEST.0, 0 | 1));

@@ -4,6 +4,7 @@
 mod explain;
 mod holds;
 mod status;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ pub use self::holds::HoldReport;
 pub use self::status::{
     Availability, GroupReport, NodeReport, RoleReport, StatusReport, ViewReport,
 };
+pub use self::upgrade::{ProcessReport, UpgradeReport};
 
 /// How long a report waits for a query that needs a quorum.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +36,8 @@ pub struct LeaseReport {
     pub host: String,
     /// Its process id.
     pub pid: u32,
+    /// The release of its binary, or of the library that it embeds.
+    pub version: String,
     /// The credential that opened the lease.
     pub principal: String,
     /// Whether it is renewed, waits for its expiry, or waits for its holds to be released.
@@ -54,7 +58,7 @@ impl From<LeaseDescription> for LeaseReport {
         let LeaseDescription { lease, owner, principal, state, expiry, silence, election, .. } =
             description;
         let (role, epoch) = election.map(|(_, role, epoch)| (role, epoch)).unzip();
-        let jovial_proto::control::Owner { kind, name, cluster, host, pid, .. } = owner;
+        let jovial_proto::control::Owner { kind, name, cluster, host, pid, version, .. } = owner;
         Self {
             lease,
             kind,
@@ -62,6 +66,7 @@ impl From<LeaseDescription> for LeaseReport {
             cluster,
             host,
             pid,
+            version: version.release,
             principal,
             state,
             expiry,

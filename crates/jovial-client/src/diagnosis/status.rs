@@ -68,6 +68,8 @@ pub struct StatusReport {
     pub unhealthy_views: Vec<ViewReport>,
     /// The number of live processes of each kind.
     pub process_counts: Option<BTreeMap<String, usize>>,
+    /// The same, for each release.
+    pub process_versions: BTreeMap<String, BTreeMap<String, usize>>,
     /// The roles that have a leader.
     pub roles: Vec<RoleReport>,
     /// The number of holds.
@@ -233,6 +235,7 @@ impl StatusReport {
             view_count: None,
             unhealthy_views: Vec::new(),
             process_counts: None,
+            process_versions: BTreeMap::new(),
             roles: Vec::new(),
             hold_count: None,
             lowest_holds: Vec::new(),
@@ -295,6 +298,8 @@ impl StatusReport {
             leases.iter().filter(|lease| lease.role.is_none() && lease.state == LeaseState::Active);
         let counts = self.process_counts.insert(BTreeMap::new());
         for process in processes.clone() {
+            *counts.entry(format_variant(&process.kind)).or_default() += 1;
+            let counts = self.process_versions.entry(process.version.clone()).or_default();
             *counts.entry(format_variant(&process.kind)).or_default() += 1;
         }
         self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(

@@ -392,12 +392,10 @@ impl Link {
         handle_frame: impl Fn(Reply, usize) + Send + Sync + 'static,
     ) -> Option<Subscription> {
         let mut state = self.shared.state.lock();
-        let id = self.shared.enqueue_request(
-            &mut state,
-            &Request::Frontier(request),
-            Expectation::Prompt,
-            None,
-        )?;
+        let id = self
+            .shared
+            .enqueue_request(&mut state, &Request::Frontier(request), Expectation::Prompt, None)
+            .ok()?;
         state.session.as_mut()?.subscriptions.insert(id, Arc::new(handle_frame));
         Some(Subscription { shared: self.shared.clone(), id })
     }
@@ -427,7 +425,7 @@ impl Drop for Subscription {
             .is_some()
         {
             let request = FrontierRequest::Unsubscribe { subscription: self.id };
-            self.shared.enqueue_request(
+            let _ = self.shared.enqueue_request(
                 &mut state,
                 &Request::Frontier(request),
                 Expectation::Nothing,
@@ -455,15 +453,23 @@ impl Shared {
         let sender = self.state.lock().session.as_ref()?.sender.clone();
         sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
         let mut state = self.state.lock();
-        let id = self.enqueue_request(&mut state, request, expectation, deadline)?;
+        let result = self.enqueue_request(&mut state, request, expectation, deadline);
         let (session, (responder, receiver)) = (state.session.as_mut()?, oneshot::channel());
+        let id = match result {
+            Ok(id) => id,
+            Err(error) => {
+                let error = jovial_net::find_version_error(&error)?;
+                let _ = responder.send(Err(Rejection::Failed(error)));
+                return Some(receiver);
+            }
+        };
         session.requests.insert(id, Pending { responder, expectation, credit });
         session.prompt_count += usize::from(expectation == Expectation::Prompt);
         session.deferrable_count += usize::from(expectation == Expectation::Deferrable);
         Some(receiver)
     }
 
-    /// Returns the id of the queued request, or `None` if none of it was sent.
+    /// Returns the id of the queued request. On an error, none of it was sent.
     ///
     /// A deferrable request waits for another write only while an earlier one is unanswered, as in
     /// Nagle's algorithm. So a caller that awaits each in turn never waits.
@@ -473,8 +479,9 @@ impl Shared {
         request: &Request,
         expectation: Expectation,
         deadline: Option<Instant>,
-    ) -> Option<u64> {
-        let (session, now) = (state.session.as_mut()?, Instant::now());
+    ) -> std::io::Result<u64> {
+        let session = state.session.as_mut().ok_or(std::io::ErrorKind::NotConnected)?;
+        let now = Instant::now();
         state.last_id += 1;
         let timeout_ms =
             deadline.and_then(|deadline| u32::try_from((deadline - now).as_millis()).ok());
@@ -482,10 +489,10 @@ impl Shared {
         let frame = (state.last_id, timeout_ms.unwrap_or(RequestFrame::NO_TIMEOUT), request);
         let byte_count = if expectation == Expectation::Deferrable && session.deferrable_count > 0 {
             session.flush_at.get_or_insert(now + MAX_DEFERRAL);
-            session.sender.enqueue(&frame).ok()?
+            session.sender.enqueue(&frame)?
         } else {
             session.flush_at = None;
-            session.sender.send(&frame).ok()?
+            session.sender.send(&frame)?
         };
         let raises_expectation = expectation > session.get_expectation();
         session.monitor.record_request(now, byte_count, raises_expectation);
@@ -494,7 +501,7 @@ impl Shared {
         {
             self.monitor_changed.notify_one();
         }
-        Some(state.last_id)
+        Ok(state.last_id)
     }
 
     fn check_identity(&self, state: &State, actual: Welcome) -> Result<()> {

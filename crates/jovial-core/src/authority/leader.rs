@@ -477,6 +477,7 @@ fn validate_request(request: &AuthorityRequest) -> Result<()> {
         AuthorityRequest::OpenLease { owner, .. } => vec![
             ("name", Some(&owner.name)),
             ("host", Some(&owner.host)),
+            ("release", Some(&owner.version.release)),
             ("cluster", owner.cluster.as_ref()),
             ("address", owner.address.as_ref()),
         ],

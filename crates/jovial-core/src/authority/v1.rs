@@ -126,7 +126,7 @@ impl From<Request> for AuthorityRequest {
 
 impl From<Owner> for current::Owner {
     fn from(Owner(kind, name, cluster, host, pid, address): Owner) -> Self {
-        Self { kind, name, cluster, host, pid, address }
+        Self { kind, name, cluster, host, pid, address, ..Self::default() }
     }
 }
 

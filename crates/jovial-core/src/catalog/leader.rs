@@ -614,7 +614,16 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             CatalogMutation::RegisterNode(node) => {
                 validate_name("node", &node.address).and(validate_name("zone", &node.zone))
             }
-            CatalogMutation::DrainNode { .. } | CatalogMutation::RemoveNode { .. } => Ok(()),
+            CatalogMutation::FinalizeUpgrade(version)
+                if *version > jovial_types::ClusterVersion::LATEST =>
+            {
+                Err(Error::invalid(format!(
+                    "the catalog's leader does not support cluster_version={version}"
+                )))
+            }
+            CatalogMutation::DrainNode { .. }
+            | CatalogMutation::FinalizeUpgrade(_)
+            | CatalogMutation::RemoveNode { .. } => Ok(()),
         },
         CatalogRequest::ResolveNames(names) => {
             check_count(names.len())?;

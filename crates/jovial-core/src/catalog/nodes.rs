@@ -1,9 +1,9 @@
-//! Changes to the set of nodes. The balancer then moves the replicas.
+//! Changes to the set of nodes, after which the balancer moves the replicas, and to their version.
 
 use jovial_proto::control::{
     ControlResponse, EventKind, NodeAddress, NodeEntry, NodeState, Topology,
 };
-use jovial_types::{Error, ErrorKind, NodeId, Result};
+use jovial_types::{ClusterVersion, Error, ErrorKind, NodeId, Result};
 
 use super::CatalogState;
 use super::state::Change;
@@ -55,6 +55,16 @@ impl CatalogState {
 
     pub(super) fn plan_removal(&self, node: NodeId) -> Result<Change> {
         self.plan_node_state(node, NodeState::Removing, "started to remove")
+    }
+
+    /// Its result must not depend on the versions that this binary supports.
+    pub(super) fn plan_finalization(&self, version: ClusterVersion) -> Change {
+        let topology = self.view.topology();
+        if version <= topology.finalized_version {
+            return Change::default();
+        }
+        let topology = Topology { finalized_version: version, ..topology.clone() };
+        create_change(topology, format!("finalized the upgrade: cluster_version={version}"))
     }
 
     fn plan_node_state(&self, node: NodeId, state: NodeState, action: &str) -> Result<Change> {

@@ -43,8 +43,13 @@ pub fn create_initial_topology(bootstrap: &Bootstrap) -> Topology {
     });
     let nodes: Vec<NodeEntry> = nodes.collect();
     let usable: Vec<NodeId> = nodes.iter().map(|node| node.id).collect();
-    let mut topology =
-        Topology { cluster_id: bootstrap.cluster_id, version: 1, nodes, groups: Vec::new() };
+    let mut topology = Topology {
+        cluster_id: bootstrap.cluster_id,
+        version: 1,
+        nodes,
+        groups: Vec::new(),
+        finalized_version: bootstrap.cluster_version,
+    };
     add_control_groups(&mut topology, &usable);
     let (hosts, mut cells) = (list_partition_hosts(&topology, &usable), Cells::default());
     cells.update(&topology, hosts.clone());

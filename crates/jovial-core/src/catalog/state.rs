@@ -399,6 +399,7 @@ impl CatalogState {
                 self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, quota))
             }
             CatalogMutation::RegisterNode(node) => self.plan_registration(node),
+            CatalogMutation::FinalizeUpgrade(version) => Ok(self.plan_finalization(*version)),
             CatalogMutation::DrainNode { node, is_draining } => {
                 self.plan_drain(*node, *is_draining)
             }
@@ -454,6 +455,7 @@ impl CatalogState {
             | CatalogMutation::SetQuota { .. }
             | CatalogMutation::UpdateQuota { .. }
             | CatalogMutation::DrainNode { .. }
+            | CatalogMutation::FinalizeUpgrade(_)
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,
         })
     }

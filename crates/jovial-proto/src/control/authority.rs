@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jovial_types::{Epoch, LeaseId, Timestamp};
+use jovial_types::{Epoch, LeaseId, ProcessVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::IdempotencyToken;
@@ -77,6 +77,7 @@ pub struct Owner {
     pub pid: u32,
     /// Where the process can be reached, if it listens.
     pub address: Option<String>,
+    pub version: ProcessVersion,
 }
 
 /// An opened or renewed lease. Lease tokens have a zero signature until the node signs them.

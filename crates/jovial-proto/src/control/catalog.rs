@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{
-    CollectionId, CollectionKind, Epoch, Error, GroupId, NodeId, Result, TenantId, Timestamp,
+    ClusterVersion, CollectionId, CollectionKind, Epoch, Error, GroupId, NodeId, Result, TenantId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +98,8 @@ pub enum CatalogMutation {
     /// Fails with `fenced` if a step of a higher `epoch`, which is that of the restore's election,
     /// has been applied.
     Restore { epoch: Epoch, step: RestoreStep },
+    /// Raises the cluster version, which cannot be undone. The caller checks that every process supports it.
+    FinalizeUpgrade(ClusterVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +139,7 @@ impl CatalogMutation {
             | Self::UpdateQuota { .. }
             | Self::RegisterNode(_)
             | Self::DrainNode { .. }
+            | Self::FinalizeUpgrade(_)
             | Self::RemoveNode { .. } => &[],
         }
     }

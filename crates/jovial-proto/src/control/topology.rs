@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use jovial_types::{Epoch, GroupId, LeaseId, NodeId, Timestamp};
+use jovial_types::{ClusterVersion, Epoch, GroupId, LeaseId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The key that signs lease tokens. Only store nodes have it.
@@ -24,6 +24,9 @@ pub struct Bootstrap {
     pub nodes: Vec<NodeAddress>,
     /// All zero, unless the cluster succeeds another one.
     pub floors: Floors,
+    /// The highest that all of `nodes` support.
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// Bounds on what an earlier cluster issued. A new cluster issues only higher values.
@@ -51,9 +54,18 @@ pub struct Topology {
     pub nodes: Vec<NodeEntry>,
     /// The authority, the catalog and the partitions. The index is the group's id.
     pub groups: Vec<GroupPlacement>,
+    /// That of the initialization or of the latest finalized upgrade. See [`Self::get_cluster_version`].
+    #[serde(default)]
+    pub finalized_version: ClusterVersion,
 }
 
 impl Topology {
+    /// Returns the version in which nodes store data, and which every process must support. An upgrade
+    /// with an outage raises it without a finalization.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.finalized_version.max(ClusterVersion::OLDEST)
+    }
+
     pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
         let index = self.nodes.binary_search_by_key(&node, |entry| entry.id).ok()?;
         Some(&self.nodes[index])

@@ -3,12 +3,14 @@
 //! Handshakes run on the main thread, so a reconnect storm delays only other new connections.
 
 mod relays;
+pub mod versions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use jovial_core::{ConnectionId, PlaneKind};
 use jovial_net::{Channel, Connection, Incoming, PoolShare, Purpose, Role, Transport, Welcome};
+use jovial_proto::admin::ConnectedProcess;
 use jovial_proto::control::Topology;
 use jovial_types::{Error, ErrorKind, Result};
 use tokio::net::TcpListener;
@@ -81,6 +83,7 @@ async fn complete_handshake(
     };
     let verdict = authorize_purpose(&incoming, link_thread_index.is_some())
         .and_then(|()| check_hello(node, &incoming, welcome))
+        .and_then(|()| node.versions.check_process(&incoming.remote.version))
         .and_then(|()| acquire_connection_share(node, &incoming));
     let connection_share = match verdict {
         Ok(share) => share,
@@ -90,7 +93,13 @@ async fn complete_handshake(
         }
     };
     let (principal, purpose) = (incoming.principal.clone(), incoming.hello.purpose);
-    let connection = incoming.welcome(welcome).await?;
+    let mut connection = incoming.welcome(welcome).await?;
+    let registration = connection_share.is_some().then(|| {
+        let jovial_net::RemoteProcess { version, pid } = connection.remote().clone();
+        let ip_address = connection.get_remote_ip_address().map(|address| address.to_string());
+        let principal = principal.to_string();
+        node.versions.register_connection(ConnectedProcess { version, principal, ip_address, pid })
+    });
 
     let runtimes = &node.runtimes;
     let is_data = matches!(purpose, Purpose::Client | Purpose::Relay { is_heartbeat: false });
@@ -139,7 +148,7 @@ async fn complete_handshake(
     };
     jovial_net::serve_on(runtime, connection, async move |connection| {
         serve(connection).await;
-        drop(connection_share);
+        drop((connection_share, registration));
     });
     Ok(())
 }

@@ -7,6 +7,7 @@ mod client;
 mod node;
 mod services;
 mod store;
+mod upgrade;
 
 use clap::Subcommand;
 
@@ -22,6 +23,9 @@ pub enum Command {
     Services(services::Command),
     #[command(flatten)]
     Node(node::Command),
+    /// Follow and finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     #[command(flatten)]
     Backup(backup::Command),
     #[command(flatten)]
@@ -37,6 +41,7 @@ impl Command {
             Self::Client(command) => command.run(options),
             Self::Services(command) => command.run(options),
             Self::Node(command) => command.run(options),
+            Self::Upgrade(command) => command.run(options),
             Self::Backup(command) => command.run(options),
             Self::Bench(command) => command.run(options),
             Self::Check(command) => command.run(options),

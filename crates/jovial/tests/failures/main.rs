@@ -16,3 +16,4 @@ mod load;
 mod routing;
 mod store;
 mod subscribers;
+mod upgrades;

@@ -68,6 +68,11 @@ impl Store {
             arguments.push(options.collect::<Vec<_>>());
         }
         cluster.start_nodes(|index| arguments[index].clone()).unwrap();
+        Self::new(cluster, network).await
+    }
+
+    /// `cluster` is started, and `network` has its links, if any.
+    pub async fn new(cluster: TestCluster, network: Network) -> Self {
         let client = connect_client(cluster.addresses(), Vec::new()).await;
         Self { cluster, network, client, client_count: 0 }
     }

@@ -30,7 +30,7 @@ impl LeaseCommand {
                     client.list_leases(&[]).await?.into_iter().map(LeaseReport::from).collect();
                 let header = [
                     "LEASE", "STATE", "KIND", "NAME", "CLUSTER", "ROLE", "EPOCH", "HOST", "PID",
-                    "SILENT",
+                    "VERSION", "SILENT",
                 ];
                 output.print_table(&leases, header, |lease| {
                     [
@@ -43,6 +43,7 @@ impl LeaseCommand {
                         format_optional(lease.epoch),
                         lease.host.clone(),
                         lease.pid.to_string(),
+                        lease.version.clone(),
                         format_duration(lease.silence),
                     ]
                 })?;

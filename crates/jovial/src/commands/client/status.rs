@@ -66,8 +66,18 @@ fn format_list(title: &str, items: &[String]) -> Option<String> {
 }
 
 fn format_nodes(report: &StatusReport) -> String {
-    let header =
-        ["NODE", "ADDRESS", "ZONE", "STATE", "LEADS", "UPTIME", "MEMORY", "DISK USED", "DISK FREE"];
+    let header = [
+        "NODE",
+        "ADDRESS",
+        "ZONE",
+        "STATE",
+        "VERSION",
+        "LEADS",
+        "UPTIME",
+        "MEMORY",
+        "DISK USED",
+        "DISK FREE",
+    ];
     let rows = report.nodes.iter().map(|node| {
         let if_known =
             |figure: String| format_optional((!node.version.is_empty()).then_some(figure));
@@ -76,6 +86,7 @@ fn format_nodes(report: &StatusReport) -> String {
             node.address.clone(),
             format_optional((!node.zone.is_empty()).then_some(&node.zone)),
             node.state.into(),
+            if_known(node.version.clone()),
             if_known(format!("{} of {}", node.leader_count, node.replica_count)),
             if_known(format_duration(std::time::Duration::from_secs(node.uptime.as_secs()))),
             if_known(format_bytes(node.rss_bytes)),
@@ -93,9 +104,10 @@ fn format_totals(report: &StatusReport) -> Option<String> {
         lines.push(format!("Tenants:     {tenants}"));
     }
     lines.extend(report.view_count.map(|count| format!("Views:       {count}")));
-    if let Some(counts) = report.process_counts.as_ref().filter(|counts| !counts.is_empty()) {
+    for (version, counts) in &report.process_versions {
         let counts = join_values(counts.iter().map(|(kind, count)| format!("{kind} {count}")));
-        lines.push(format!("Processes:   {counts}"));
+        lines
+            .push(escape_control_characters(&format!("Processes:   {counts} (version {version})")));
     }
     lines.extend(report.hold_count.map(|count| format!("Holds:       {count}")));
     let lowest_hold = report.lowest_holds.first();
