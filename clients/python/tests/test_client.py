@@ -337,13 +337,20 @@ def test_write_table_that_replaces_cached_source(cluster: Cluster, table: str) -
 def test_carry_history_versions_in_positions(client: jovial.Client, table: str) -> None:
     source = f"{table}-offsets"
     client.create_collections(source, kind="source")
+    client.hold(source, timestamp=5).release()
     version = client.describe_collection(source).history_version
     with pytest.raises(jovial.CompactedError):
-        client.hold(source, timestamp=0)
+        client.hold(source, timestamp=jovial.Position(5))
     with client.hold(source, freshness="available") as hold:
         assert isinstance(hold.timestamp, jovial.Position)
         assert (hold.timestamp, hold.timestamp.history_versions) == (0, {source: version})
         client.hold(source, timestamp=hold.timestamp).release()
+
+    client.drop_collections(source)
+    client.create_collections(source, kind="source")
+    assert client.describe_collection(source).history_version != version
+    with pytest.raises(jovial.CompactedError):
+        client.hold(source, timestamp=5)
 
     client.drop_collections(source)
     client.create_collections(source)

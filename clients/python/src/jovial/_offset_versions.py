@@ -1,0 +1,39 @@
+"""Supplies the history versions of offsets that a caller gives as plain integers."""
+
+from collections.abc import Callable, Iterable
+
+from jovial._types import CollectionDescription, Position
+
+TIMELINE_START = 10**15
+"""A source's timestamps below this are offsets."""
+
+
+class OffsetVersions:
+    """The first history version of each source that one client has created or described.
+
+    A version is never replaced, so an offset has one answer for as long as the client lives.
+    """
+
+    def __init__(self) -> None:
+        # None until the version of a created source is needed.
+        self._versions: dict[str, int | None] = {}
+
+    def record_source(self, name: str, version: int | None = None) -> None:
+        if self._versions.get(name) is None:
+            self._versions[name] = version
+
+    def add_versions(
+        self,
+        names: Iterable[str],
+        timestamp: int | None,
+        describe_collection: Callable[[str], CollectionDescription],
+    ) -> int | None:
+        """Returns `timestamp`, as a `Position` if it is a plain offset."""
+        if type(timestamp) is not int or timestamp > TIMELINE_START:
+            return timestamp
+        versions = {}
+        for name in self._versions.keys() & set(names):
+            version = self._versions[name] or describe_collection(name).history_version
+            self.record_source(name, version)
+            versions[name] = version
+        return Position(timestamp, versions)
