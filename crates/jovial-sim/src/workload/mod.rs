@@ -5,6 +5,7 @@ mod actor;
 mod backups;
 mod burst;
 mod holds;
+mod keyed;
 mod late_release;
 mod listener;
 mod lost_node;
@@ -13,6 +14,8 @@ mod process;
 mod quotas;
 mod reads;
 mod recovery;
+mod sinks;
+mod streams;
 mod views;
 mod watchers;
 mod writes;
@@ -201,6 +204,7 @@ pub async fn run_recovery_workload(simulation: &Simulation, history: &History) {
         let (process, identifiers) =
             (fleet.start_process("session", Role::Session).await, identifiers.clone());
         tasks.push(process.spawn_for_fault_phase(listener::run_listener));
+        tasks.push(process.spawn_for_fault_phase(streams::run_log_streams));
         tasks.push(
             process.spawn_for_fault_phase(async move |it| {
                 recovery::run_session(it, &identifiers).await
@@ -270,6 +274,8 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
                 .spawn(late_release::run_late_release),
         );
     }
+    tasks.extend(streams::spawn_writers(&operator, [&session, &first_candidate]));
+    tasks.extend(sinks::spawn_sinks([&observer, &operator]));
     let mut services = Vec::new();
     if scenario.has_views {
         services = views::start_services(&fleet).await;

@@ -121,7 +121,7 @@ impl Process {
     }
 
     /// Moves collections among few partitions, so that one often returns to a partition that it has left.
-    async fn move_collections(&self, names: &[&str]) -> Result<()> {
+    pub(super) async fn move_collections(&self, names: &[&str]) -> Result<()> {
         let simulation = &self.simulation;
         let mut partitions = simulation.world().environment.topology.partitions().to_vec();
         partitions.truncate(if simulation.draw_bool(0.7) { 2 } else { usize::MAX });

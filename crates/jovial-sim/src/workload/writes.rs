@@ -42,7 +42,7 @@ impl Update {
 }
 
 /// Requires that `key` of `table` has not changed since `read_timestamp`.
-struct Condition {
+pub struct Condition {
     table: Collection,
     key: u64,
     read_timestamp: Timestamp,
@@ -61,7 +61,7 @@ impl Condition {
 /// At most one update of each table.
 type Updates = Vec<(Collection, Update)>;
 
-fn write_updates(transaction: &mut Transaction, updates: &Updates) {
+pub fn write_updates(transaction: &mut Transaction, updates: &Updates) {
     for (table, Update { key, value, diff }) in updates {
         transaction.write(table, &key.to_be_bytes(), &value.to_be_bytes(), *diff);
     }
@@ -80,14 +80,19 @@ impl<'a> Writer<'a> {
         Self { process, lease, retractable: RefCell::default(), handle: Cell::default() }
     }
 
-    fn draw_insertion(&self, collection: &Collection) -> Update {
+    /// Returns a number that no other call returns in this run.
+    pub fn allocate_value(&self) -> u64 {
         let fleet = &self.process.fleet;
         fleet.insertion_count.update(|count| count + 1);
-        let value = u64::from(collection.id().0) << 32 | fleet.insertion_count.get();
+        fleet.insertion_count.get()
+    }
+
+    fn draw_insertion(&self, collection: &Collection) -> Update {
+        let value = u64::from(collection.id().0) << 32 | self.allocate_value();
         Update { key: self.process.simulation.draw(0..KEY_COUNT), value, diff: 1 }
     }
 
-    fn draw_insertions(&self, tables: Vec<Collection>) -> Updates {
+    pub fn draw_insertions(&self, tables: Vec<Collection>) -> Updates {
         tables.into_iter().map(|table| (table.clone(), self.draw_insertion(&table))).collect()
     }
 
@@ -102,7 +107,7 @@ impl<'a> Writer<'a> {
         Ok(updates)
     }
 
-    fn build_call(&self, updates: &Updates, condition: Option<&Condition>) -> Call {
+    pub fn build_call(&self, updates: &Updates, condition: Option<&Condition>) -> Call {
         let writes = updates.iter().map(|(table, update)| history::Write {
             collection: table.id().0,
             rows: vec![update.to_history()],
