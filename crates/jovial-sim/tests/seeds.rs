@@ -59,9 +59,13 @@ fn keep_promises_under_overlapping_faults() {
         "appends at an offset",
         "appends far ahead",
         "backups",
+        "checked appends by key",
+        "checked changes by key",
         "closed sources",
         "commits during a re-creation",
         "interrupted restores",
+        "commits of streams",
+        "fenced streams",
         "membership changes",
         "moves",
         "mutations that reached a node after their lease's end",
@@ -75,6 +79,7 @@ fn keep_promises_under_overlapping_faults() {
         "requests refused as overloaded",
         "restores",
         "resumed listens",
+        "sink batches",
         "staged transactions",
     ] {
         // Some of these occur in few seeds, so further seeds run until each has occurred.
