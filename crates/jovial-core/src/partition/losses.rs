@@ -170,6 +170,14 @@ impl Partition {
         Err(Error::new(ErrorKind::Unavailable, message))
     }
 
+    /// Returns the end of the latest forced recovery that may have affected `state`, or `MIN`.
+    pub(super) fn get_loss_end(&self, state: &Collection) -> Timestamp {
+        // Only a forced recovery raises a version floor after the creation, and a move keeps it.
+        let floor = Some(Timestamp(state.version_floor)).filter(|floor| *floor > state.created_at);
+        let ends = self.loss_check.iter_intervals(state).map(|interval| interval.end);
+        ends.chain(floor).max().unwrap_or_default()
+    }
+
     /// Like `check_acceptance`, for a command whose outcome reveals the state of `id`.
     pub(super) fn check_condition_target(&self, id: CollectionId) -> Result<(), Refusal> {
         match self.check_acceptance(id) {
@@ -328,7 +336,15 @@ impl Partition {
         let ends = self.loss_check.recorded.iter().map(|interval| interval.end);
         let timestamp = ends.fold(self.closed, Ord::max);
         for id in self.list_refused_ids(names) {
+            let loss_end = self.get_loss_end(&self.collections[&id]);
             let state = self.collections.get_mut(&id).expect("a refused collection exists");
+            // From here on, only the floor shows the loss. A lost creation was repeated after its end.
+            if self.rules >= Rules::Version4
+                && state.kind == CollectionKind::Table
+                && !state.is_hidden()
+            {
+                state.version_floor = loss_end.max(state.created_at.next()).0;
+            }
             let intervals = self.loss_check.iter_intervals(state);
             let shared =
                 intervals.filter(|it| self.rules < Rules::Version4 || state.has_shared_commit(it));

@@ -208,6 +208,26 @@ fn refuse_a_collection_whose_creation_was_lost_and_serve_a_later_one() {
 }
 
 #[test]
+fn report_a_loss_only_for_the_tables_that_were_refused() {
+    let has_loss = |fixture: &Fixture, table| {
+        fixture.partition.get_loss_end(&fixture.partition.collections[&table]) > Timestamp(100)
+    };
+    let mut rebuilt = Fixture::default();
+    rebuilt.recover_with(|it| it.place(TABLE, false, PlacementRole::Owner(None)));
+    rebuilt.place(OTHER_TABLE, false, PlacementRole::Owner(None));
+    let mut intact = Fixture::new();
+    intact.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    intact.decide(1, Decision::Commit(Timestamp(110)));
+    intact.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+    for mut fixture in [rebuilt, intact] {
+        assert!(has_loss(&fixture, TABLE) && !has_loss(&fixture, OTHER_TABLE));
+        fixture.accept_table(700);
+        assert!(!fixture.is_refused(TABLE));
+        assert!(has_loss(&fixture, TABLE) && !has_loss(&fixture, OTHER_TABLE));
+    }
+}
+
+#[test]
 fn refuse_conditions_and_descriptions_of_a_refused_collection_and_take_blind_writes() {
     let mut fixture = Fixture::new();
     fixture.complete_forced_recovery();
