@@ -246,6 +246,8 @@ def test_keep_handles_off_recreated_source(client: jovial.Client, table: str, so
         lease.remove_holds(source)
         with pytest.raises(jovial.CompactedError):
             lease.add_holds({source: since})
+        with pytest.raises(jovial.CompactedError, match="needs the history version"):
+            lease.add_holds({source: jovial.Position(since)})
         since = lease.add_holds({source: 2}, at_least=True)[source]
         assert [row.key for row in client.read(source, timestamp=since).rows] == [b"new"]
 
