@@ -12,10 +12,12 @@ from jovial._errors import IndeterminateError, InvalidError, JovialError
 from jovial._monitor import start_thread
 from jovial._transaction import HEARTBEAT_INTERVAL_SECS
 from jovial._types import Data, encode_data
-from jovial._writes import PART_BYTES, Writes
+from jovial._writes import PART_BYTES, WRITE_OVERHEAD_BYTES, Writes
 from jovial.v1 import session_pb2 as api
 
 MAX_MESSAGE_PARTS = 1024
+MAX_ENTRY_COUNT = 16
+"""A batch is cheaper for each further row, but costs more than a few single entries."""
 
 
 class StreamPosition(NamedTuple):
@@ -123,6 +125,32 @@ class StreamTransaction(Writes):
     def __init__(self, stream: "OrderedStream", token: Data | None) -> None:
         super().__init__(api.CommitRequest(token=None if token is None else encode_data(token)))
         self._stream = stream
+        self._entry_count = 0
+
+    def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
+        if not self._add_entry(table, api.OPERATION_WRITE, key, value, diff):
+            super().write(table, key, value, diff)
+
+    def upsert(self, table: str, key: Data, value: Data) -> None:
+        if not self._add_entry(table, api.OPERATION_UPSERT, key, value, None):
+            super().upsert(table, key, value)
+
+    def _add_entry(
+        self, table: str, operation: api.Operation, key: Data, value: Data, diff: int | None
+    ) -> bool:
+        """Adds one of the first changes to `writes`, which apply before the batches."""
+        if self._runs or self._is_finished or self._entry_count == MAX_ENTRY_COUNT:
+            return False
+        if isinstance(key, str):
+            key = key.encode()
+        if isinstance(value, str):
+            value = value.encode()
+        byte_count = self._part_bytes + WRITE_OVERHEAD_BYTES + len(table) + len(key) + len(value)
+        if byte_count >= PART_BYTES or (diff is None and operation == api.OPERATION_WRITE):
+            return False
+        self._part.writes.add(table=table, key=key, value=value, diff=diff, op=operation)
+        self._entry_count, self._part_bytes = self._entry_count + 1, byte_count
+        return True
 
     def __enter__(self) -> Self:
         return self
