@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import REPOSITORY, WAIT_TIMEOUT_SECS, Cluster, start_cluster, wait_until
@@ -103,3 +104,20 @@ def test_take_holds_again_after_session_ends(signal_number: signal.Signals) -> N
         finally:
             with contextlib.suppress(ProcessLookupError):
                 cluster.signal_session(0, signal.SIGKILL)
+
+
+def test_give_up_lease_that_its_session_cannot_renew() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
+        lease, role = client.open_lease("first", duration_ms=2000), "service/controller"
+        epoch = (leadership := lease.campaign(role)).epoch
+        with ThreadPoolExecutor() as executor:
+            standby = executor.submit(lease.campaign, role)
+            for address in cluster.store:
+                cluster.signal_process(address, signal.SIGSTOP)
+            try:
+                assert leadership.wait_until_ended(WAIT_TIMEOUT_SECS)
+                assert isinstance(standby.exception(WAIT_TIMEOUT_SECS), jovial.FencedError)
+            finally:
+                for address in cluster.store:
+                    cluster.signal_process(address, signal.SIGCONT)
+        assert client.open_lease("second").campaign(role, timeout=WAIT_TIMEOUT_SECS).epoch > epoch

@@ -394,3 +394,26 @@ def test_leave_connection_before_former_certificate_of_session_expires() -> None
             with client.transaction() as transaction:
                 write_large_rows(transaction, "own/table")
                 wait_until(lambda: next(batches) and not call.rpc.is_active())
+
+
+def test_hide_cause_of_failed_view_that_names_other_tenant(
+    secure_cluster: Cluster, tmp_path: Path
+) -> None:
+    directory = issue_credential(secure_cluster, "tenant:reader", tmp_path)
+    operator_directory = secure_cluster.directory / "tls/operator"
+    with (
+        jovial.Client(secure_cluster.sessions, tls_directory=directory) as tenant,
+        jovial.Client(secure_cluster.sessions, tls_directory=operator_directory) as operator,
+    ):
+        operator.create_collections("secret/table", "reader/table")
+        inputs = {"a": "secret/table", "b": "reader/a", "c": "reader/table"}
+        for name, input_name in inputs.items():
+            operator.create_view(f"reader/{name}", cluster="c1", op="union", inputs=[input_name])
+        wait_until(lambda: {view.state for view in tenant.list_views()} == {"current"})
+        operator.drop_collections("secret/table", "reader/table")
+        assert [(view.state, view.cause) for view in tenant.list_views()] == [
+            ("failed", None),
+            ("failed", None),
+            ("failed", "reader/table was dropped"),
+        ]
+        assert "secret/table" in str(operator.list_views("reader")[1].cause)

@@ -408,7 +408,10 @@ class Client:
         request = api.ListViewsRequest(tenant=tenant)
         _, response = self._connection.query(request, api.ListViewsResponse)
         return [
-            View(view.name, view.cluster, view.op, list(view.inputs)) for view in response.views
+            View(
+                view.name, view.cluster, view.op, list(view.inputs), view.state, view.cause or None
+            )
+            for view in response.views
         ]
 
     @contextlib.contextmanager

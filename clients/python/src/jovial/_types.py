@@ -3,7 +3,7 @@
 import functools
 import operator
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Self
 
 from jovial._errors import InvalidError
@@ -158,3 +158,7 @@ class View:
     cluster: str
     op: str
     inputs: list[str]
+    state: str = field(default="", compare=False)
+    """`hydrating`, `current` or `failed`."""
+    cause: str | None = field(default=None, compare=False)
+    """Why it has failed, is hydrating or is behind."""

@@ -1,11 +1,12 @@
 //! The calls on collections and views.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use jovial_api as api;
 use jovial_client::limits::MAX_METADATA_BYTES;
 use jovial_client::{CollectionKind, CollectionSpec, Error, Result, split_collection_name};
-use jovial_reconciler::ViewSpec;
+use jovial_reconciler::{ViewSpec, ViewStatus};
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
@@ -159,18 +160,39 @@ impl Session {
         let _permit = self.listings.take_units(caller, 1)?;
         let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         self.connection_backlog.check_capacity(caller)?;
-        let mut views = jovial_reconciler::list_views(&self.client).await?;
+        let mut views = jovial_reconciler::list_view_statuses(&self.client).await?;
+        hide_foreign_causes(caller, &mut views);
         views.retain(|view| {
-            let name = split_collection_name(&view.output.name);
+            let name = split_collection_name(&view.definition.output.name);
             name.is_ok_and(|(owner, _)| tenant.is_none_or(|tenant| owner == tenant))
         });
-        let views = views.into_iter().map(|view| api::View {
-            name: view.output.name,
-            cluster: view.cluster,
-            op: view.plan,
-            inputs: view.inputs.into_iter().map(|input| input.name).collect(),
-        });
+        let views =
+            views.into_iter().map(|ViewStatus { definition: view, state, cause, .. }| api::View {
+                state: state.to_string(),
+                cause,
+                name: view.output.name,
+                cluster: view.cluster,
+                op: view.plan,
+                inputs: view.inputs.into_iter().map(|input| input.name).collect(),
+            });
         Ok(api::ListViewsResponse { views: views.collect() })
+    }
+}
+
+/// A cause can quote the name or the error of any collection upstream.
+fn hide_foreign_causes(caller: &Caller, views: &mut [ViewStatus]) {
+    let mut views = Vec::from_iter(views);
+    // An input is older than its reader, so it comes first.
+    views.sort_by_key(|view| (view.definition.created_at, view.definition.output.id));
+    let mut hidden_ids = HashSet::new();
+    for view in views {
+        let mut inputs = view.definition.inputs.iter();
+        if inputs
+            .any(|it| hidden_ids.contains(&it.id) || caller.authorize_collection(&it.name).is_err())
+        {
+            hidden_ids.insert(view.definition.output.id);
+            view.cause = None;
+        }
     }
 }
 

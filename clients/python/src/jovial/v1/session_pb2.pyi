@@ -546,16 +546,20 @@ class ListViewsRequest(_message.Message):
     def __init__(self, tenant: _Optional[str] = ...) -> None: ...
 
 class View(_message.Message):
-    __slots__ = ("name", "cluster", "op", "inputs")
+    __slots__ = ("name", "cluster", "op", "inputs", "state", "cause")
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     INPUTS_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     name: str
     cluster: str
     op: str
     inputs: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ...) -> None: ...
+    state: str
+    cause: str
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., state: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class ListViewsResponse(_message.Message):
     __slots__ = ("views",)
