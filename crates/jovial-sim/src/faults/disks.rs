@@ -30,11 +30,22 @@ pub async fn force_recovery(simulation: Simulation) {
     let survivor = others.remove(simulation.draw(0..others.len()));
     let cut_at = simulation.now();
     let until = cut_at + simulation.draw_delay(simulation.choose_millis(&[0, 100, 800]));
+    // Only the lost disks see this step, so the recovery depends on the operator's bound.
+    let has_step =
+        simulation.scenario.faults.contains(&Fault::StepClock) && simulation.draw_bool(0.2);
+    let set_offsets = |offset_micros| {
+        others
+            .iter()
+            .filter(|_| has_step)
+            .for_each(|id| injector.set_clock_offset(*id, offset_micros))
+    };
+    set_offsets(HOUR_MICROS);
     injector
         .apply_cut(Cut { until, mode: CutMode::Drop }, |from, to| {
             from == survivor || to == survivor
         })
         .await;
+    set_offsets(0);
     tracing::info!(time = ?simulation.now(), %survivor, "losing a quorum");
     simulation.world().environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
     let topology = injector.with_node(survivor, |node, _| node.disk.get_topology().clone());
