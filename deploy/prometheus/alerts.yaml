@@ -60,11 +60,11 @@ groups:
           summary: The node cannot lead, because of its disk or its address
           runbook: docs/runbook.md#jovialnodeunfit
       - alert: JovialOverloaded
-        expr: rate(jovial_overloaded_requests_total[5m]) > 10
+        expr: rate(jovial_overloaded_requests_total[5m]) > 10 or avg_over_time(jovial_saturated[5m]) > 0.5
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The node refuses requests as overloaded
+          summary: The node is saturated, or refuses requests as overloaded
           runbook: docs/runbook.md#jovialoverloaded
       - alert: JovialUppersBehind
         expr: jovial_table_upper_lag_seconds > 5

@@ -88,10 +88,12 @@ tests:
     input_series:
       - {series: 'jovial_overloaded_requests_total{job="jovial",instance="bad"}', values: 0+6000x30}
       - {series: 'jovial_overloaded_requests_total{job="jovial",instance="good"}', values: 0+60x30}
+      - {series: 'jovial_saturated{job="jovial",instance="saturated"}', values: 1x30}
+      - {series: 'jovial_saturated{job="jovial",instance="good"}', values: 0x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="JovialOverloaded",alertstate="firing"})
         eval_time: 25m
-        exp_samples: [{labels: '{instance="bad"}', value: 1}]
+        exp_samples: [{labels: '{instance="bad"}', value: 1}, {labels: '{instance="saturated"}', value: 1}]
   - name: JovialUppersBehind
     interval: 1m
     input_series:

@@ -72,6 +72,11 @@ impl StatusCollector {
                 "1 while the node gives up its leaderships",
                 status.unfit_reason.is_some().into(),
             ),
+            (
+                "saturated",
+                "1 while requests wait for the credits of this node's leaders",
+                status.data.saturated_resource.is_some().into(),
+            ),
             ("disk_used_bytes", "Size of the data directory", status.disk_used_bytes as f64),
             (
                 "disk_available_bytes",

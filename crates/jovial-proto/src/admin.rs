@@ -224,6 +224,8 @@ pub struct DataStatus {
     /// The furthest that holds keep a since behind its retention window.
     pub compaction_lag: Duration,
     pub timeline_round_trip: Duration,
+    /// The resource for which requests to this node's leaders have lately had to wait.
+    pub saturated_resource: Option<String>,
 }
 
 /// Durations since the process started.

@@ -223,6 +223,7 @@ fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
     let mut data = DataStatus {
         timeline_round_trip: timeline.get_round_trip(),
         compaction_lag: plane.get_compaction_lag(),
+        saturated_resource: plane.find_saturated_resource(now.monotonic).map(str::to_owned),
         ..DataStatus::default()
     };
     // The current timestamp stops at the ceiling while the authority is unavailable.

@@ -549,6 +549,11 @@ fn list_node_problems((entry, answer): &NodeAnswer) -> Vec<String> {
         Ok(status) => vec![
             status.unfit_reason.as_ref().map(|reason| format!("is unfit to lead: {reason}")),
             status.write_refusal.as_ref().map(|reason| format!("refuses new rows: {reason}")),
+            status
+                .data
+                .saturated_resource
+                .as_ref()
+                .map(|resource| format!("is saturated, so requests wait for its {resource}")),
             status.unready_reason.as_ref().map(|reason| format!("is not ready: {reason}")),
             (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES).then(|| {
                 format!("is low on disk space: available_bytes={}", status.disk_available_bytes)

@@ -161,6 +161,10 @@ impl ControlLink {
         self.report = report;
     }
 
+    pub fn usage(&self) -> &NodeUsage {
+        &self.usage
+    }
+
     pub fn set_usage(&mut self, usage: NodeUsage) {
         self.usage = usage;
     }

@@ -13,6 +13,8 @@ use crate::gateway::{Ticket, get_charge, get_part_cost, measure_encoded_bytes};
 use crate::{Caller, Monotonic, Now, Output};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// A data thread that is this busy explains a saturated leader.
+const SATURATED_BUSY_PERCENT: u8 = 80;
 
 /// Returns the answer to a request whose client has stopped waiting.
 pub(super) fn build_deadline_rejection() -> Rejection {
@@ -73,6 +75,14 @@ impl DataPlane {
             let message = format!("node {leader} has had no capacity for half of the timeout");
             self.outbox.reject(caller, Rejection::Failed(Error::overloaded(message, RETRY_AFTER)));
         }
+    }
+
+    /// Names the resource that limits this node's leaders, if requests have lately had to wait for them.
+    pub fn find_saturated_resource(&self, now: Monotonic) -> Option<&'static str> {
+        let is_busy = self.link.usage().busy_percent >= SATURATED_BUSY_PERCENT;
+        let resource =
+            if is_busy { "CPU" } else { "replication (its disk, its links or its followers)" };
+        self.admission.grants.is_saturated(now).then_some(resource)
     }
 
     /// Tells the gateways of a change in their credits.

@@ -34,6 +34,8 @@ const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Less bulk work, or work of one tenant, than this in an interval delays nobody.
 const MIN_INTERFERING_COST: u64 = 64;
+/// A limit that gateways have used up for this long, with no gap of half that, shows saturation.
+const SATURATION_DURATION: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_COUNT: usize = 256;
 
 /// The costs that one gateway may have in flight to one leader. A request starts while the cost is below the limit.
@@ -129,6 +131,8 @@ pub struct GrantController {
     next_base_latency: (Option<Duration>, Monotonic),
     /// What the other tenants' 90th percentile is when no dominant tenant can be the cause.
     usual_latency: Duration,
+    /// The first and the latest time of the period in which `grant.total` was nearly used up.
+    saturated: Option<(Monotonic, Monotonic)>,
 }
 
 /// Returns the next value of `limit`. `excess` is the measured latency divided by its target.
@@ -276,7 +280,18 @@ impl GrantController {
                 adjust_limit(previous.bulk, excess, used_by_bulk, (MIN_LIMIT, max.bulk));
         }
 
+        if 2 * used >= self.grant.total.min(previous.total) && self.grant.total < max.total {
+            let period = self.saturated.filter(|(_, last)| now < *last + SATURATION_DURATION / 2);
+            self.saturated = Some((period.map_or(now, |(first, _)| first), now));
+        }
         self.list_recipients(now)
+    }
+
+    /// Returns whether small requests have lately had to wait for this leader.
+    pub fn is_saturated(&self, now: Monotonic) -> bool {
+        self.saturated.is_some_and(|(first, last)| {
+            last >= first + SATURATION_DURATION && now < last + SATURATION_DURATION / 2
+        })
     }
 
     fn list_recipients(&mut self, now: Monotonic) -> Vec<NodeId> {

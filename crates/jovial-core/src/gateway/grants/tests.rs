@@ -104,7 +104,9 @@ fn follow_bandwidth_times_delay_under_overload() {
         let summary = model.run_load(WorkClass::Write, 20, 4);
         let is_expected = summary.busy_percent >= 95 && summary.mean_latency_ms < 60 + 3 * delay_ms;
         assert!(is_expected, "delay_ms={delay_ms}, cost_per_step={cost_per_step}: {summary:?}");
+        assert!(model.controller.is_saturated(model.now));
         model.run_load(WorkClass::Write, 0, 1);
+        assert!(!model.controller.is_saturated(model.now));
         assert_eq!(model.controller.sent.0, Grant::default());
     }
 }
