@@ -252,6 +252,21 @@ def test_keep_handles_off_recreated_source(client: jovial.Client, table: str, so
         assert [row.key for row in client.read(source, timestamp=since).rows] == [b"new"]
 
 
+def test_refuse_plain_offset_that_created_source_answered_before_its_replacement(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    name = f"{table}-replaced"
+    client.create_collections(name, kind="source")
+    with client.open_lease("writer") as lease:
+        lease.open_writer(name).append([("old", "", 1, 1)], 5)
+        offset = int(client.read(name, freshness="available").timestamp)
+        cluster.run_command("collection", "drop", name)
+        cluster.run_command("collection", "create", name, "--kind", "source")
+        lease.open_writer(name).append([("new", "", 1, 1)], 5)
+        with pytest.raises(jovial.CompactedError):
+            client.read(name, timestamp=offset)
+
+
 def test_follow_moved_source(cluster: Cluster, client: jovial.Client, table: str) -> None:
     name = f"{table}-moved"
     client.create_collections(name, kind="source", retention_ms=1)

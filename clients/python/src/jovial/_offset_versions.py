@@ -1,7 +1,9 @@
 """Supplies the history versions of offsets that a caller gives as plain integers."""
 
+import contextlib
 from collections.abc import Callable, Iterable
 
+from jovial._errors import NotFoundError
 from jovial._types import CollectionDescription, Position
 
 TIMELINE_START = 10**15
@@ -15,7 +17,7 @@ class OffsetVersions:
     """
 
     def __init__(self) -> None:
-        # None until the version of a created source is needed.
+        # None until the first call that can return the contents of a created source.
         self._versions: dict[str, int | None] = {}
 
     def record_source(self, name: str, version: int | None = None) -> None:
@@ -29,11 +31,16 @@ class OffsetVersions:
         describe_collection: Callable[[str], CollectionDescription],
     ) -> int | None:
         """Returns `timestamp`, as a `Position` if it is a plain offset."""
-        if type(timestamp) is not int or timestamp > TIMELINE_START:
+        if not self._versions:
             return timestamp
         versions = {}
         for name in self._versions.keys() & set(names):
-            version = self._versions[name] or describe_collection(name).history_version
-            self.record_source(name, version)
-            versions[name] = version
+            if self._versions[name] is None:
+                # A dropped source may still be readable under a hold.
+                with contextlib.suppress(NotFoundError):
+                    self.record_source(name, describe_collection(name).history_version)
+            if version := self._versions[name]:
+                versions[name] = version
+        if type(timestamp) is not int or timestamp > TIMELINE_START:
+            return timestamp
         return Position(timestamp, versions)
