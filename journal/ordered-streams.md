@@ -75,6 +75,9 @@ The prototype predated the rules for quotas, restores and recoveries. Its review
 |---|---|---|
 | Over a storage quota, the epoch and the position were refused, so a named stream could not even delete | Both draw on the allowance for retractions | A reserved name such as `_imports`, which the core would have to know |
 | A table that was restored without its stream's table lacked transactions that the position counted | A named stream's batch is fenced on a table that was restored after its start | A check of every table at the opening. One collection restored beside the live one would stop all streams of the tenant |
+| A stream that was restored without one of its tables, which was in another tenant or newer than the backup, committed there twice | The metadata keeps the start that the backup had. Until a loss is accepted, the client refuses a table that is older than the restore and was not restored since that start | A check in the partition, which needs another stored field. Creation times never change, so the client's check cannot be outdated |
+| A backup and a restore hid a forced recovery, so the stream skipped the lost transactions | The backup saves a start of 0 for a stream whose opening would fail | |
+| A move onto a partition that had been rebuilt, or a creation there, stopped a stream that had lost nothing | Only a table that the recovery refused has a loss, which its acceptance records in its version floor | The partition's own end of the loss |
 | If a recovery lost the first opening, the stream looked new | An existing table without an epoch, on a recovered partition, needs the loss accepted | |
 | The epoch was checked before a gateway's mask, which would show the version of a removed collection | It is checked among the metadata versions | |
 | `jovial commit --stream` skipped as many lines as the position had, of any input | The token is a digest of the latest line | A digest of all lines, which an input with `--input-position` lacks |

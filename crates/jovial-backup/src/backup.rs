@@ -64,6 +64,7 @@ pub async fn create_backup(
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
+    jovial_client::record_stream_losses(&mut cut.collections);
     let mut imports = BTreeMap::new();
     for entry in std::mem::take(&mut cut.collections) {
         if !is_progress_table(&entry.0) {

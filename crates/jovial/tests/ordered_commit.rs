@@ -130,6 +130,28 @@ fn refuse_table_that_was_restored_without_its_stream() {
 }
 
 #[test]
+fn refuse_table_that_was_not_restored_with_its_stream() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let commit = |count, options: &[&str]| {
+        let arguments = [&["commit", "--stream", "b/stream"], options].concat();
+        cluster.run_with_input(&arguments, join_lines((0..count).map(build_line)))
+    };
+    commit(1, &[]).expect_success();
+    let directory = tempfile::tempdir().unwrap();
+    let backup = directory.path().join("backup");
+    cluster.run(&["backup", backup.to_str().unwrap()]);
+    commit(2, &[]).expect_success();
+    cluster.run(&["collection", "drop", "b/stream"]);
+    cluster.run(&["restore", backup.to_str().unwrap(), "--tenant", "b"]);
+    for _ in 0..2 {
+        assert!(commit(2, &[]).expect_error("fenced").contains("was restored without a/t"));
+    }
+    assert_eq!(commit(2, &["--accept-loss"]).expect_success().len(), 1);
+    assert_eq!(commit(3, &[]).expect_success().len(), 1);
+}
+
+#[test]
 fn resume_after_a_forced_recovery_only_if_the_loss_is_accepted() {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);
@@ -159,7 +181,20 @@ fn resume_after_a_forced_recovery_only_if_the_loss_is_accepted() {
     cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
     cluster.wait_until_ready().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let backups = ["lost", "accepted"].map(|it| directory.path().join(it).display().to_string());
+    let restore_backup = |backup: &str| {
+        cluster.run(&["collection", "drop", "a/t", "a/stream"]);
+        cluster.run(&["restore", backup]);
+    };
+    cluster.run(&["backup", &backups[0]]);
     assert!(commit(&cluster, 2, &[]).expect_error("compacted").contains("forced recovery"));
     assert_eq!(commit(&cluster, 2, &["--accept-loss"]).expect_success().len(), 1);
     assert_eq!(commit(&cluster, 3, &[]).expect_success().len(), 1);
+    cluster.run(&["backup", &backups[1]]);
+    restore_backup(&backups[0]);
+    assert!(commit(&cluster, 2, &[]).expect_error("compacted").contains("before its backup"));
+    assert_eq!(commit(&cluster, 2, &["--accept-loss"]).expect_success().len(), 1);
+    restore_backup(&backups[1]);
+    assert_eq!(commit(&cluster, 4, &[]).expect_success().len(), 1);
 }
