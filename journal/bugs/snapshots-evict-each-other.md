@@ -5,7 +5,8 @@
   no upper to resume from, so each retry began again and evicted another. Unsent bytes closed connections in the same way.
 - **Fix:** a listen takes its memory before the first row of a batch above 32 KiB, in order of arrival, and keeps it through an upper.
   While it waits it keeps only its hold (`Listen::pause_at`). Unsent bytes refuse new large responses, and close only a connection that was not read for 20 s.
-- **Result:** all 200 complete in 36 s, with 200 attempts. One run, on four shared cores.
+- **Result:** all 200 complete in 36 s, with 200 attempts. One run, on four shared cores. With 1,000 listens on 10 MB that are never read,
+  the session's peak memory was 373 MiB, against 906 in release 0.5.0, one run each. A small listen and a read of 10 MB were served at once in both.
 
 | Option, none of them measured | Why not |
 |---|---|
