@@ -151,13 +151,20 @@ fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
 fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Duration) {
     let selection =
         Selection { profile: Some(Profile::SingleFault), fault: Some(Fault::SlowNetwork) };
-    for seed in 0..seed_count {
+    let measure_longest_wait = move |seed| {
         let summary = run_modified_seed(seed, selection, |scenario| {
             scenario.call_timeout = Duration::from_millis(300);
             scenario.max_link_delay = max_link_delay;
             (scenario.max_grant, scenario.log_memory_bytes) = (16, 32 << 10);
         });
-        assert!(summary.longest_commit_wait.as_secs() < 5, "a commit waited for 5 s: seed={seed}");
+        summary.longest_commit_wait
+    };
+    // A seed takes several seconds, so five run at a time.
+    for seeds in Vec::from_iter(0..seed_count).chunks(5) {
+        let start_run = |&seed| (seed, std::thread::spawn(move || measure_longest_wait(seed)));
+        for (seed, run) in Vec::from_iter(seeds.iter().map(start_run)) {
+            assert!(run.join().unwrap().as_secs() < 5, "a commit waited for 5 s: seed={seed}");
+        }
     }
 }
 
