@@ -48,15 +48,26 @@ Restarts need no question, because their lead can be bounded. A jump to more tha
 always does, so restarts add at most 56 s, which is below the 60 s that a recovery and a restore skip. The cost is that stall, also after a restart of
 a cluster whose clocks were set back, or within about three minutes of a recovery or of `init --from-backup`.
 
-`init --from-backup` does not ask. It makes another cluster, whose id old clients refuse, and its floor has the lead that the backup recorded. A clock
-step after the backup that was then undone still needs its `--min-timestamp`.
+`init --from-backup` asks only when it has evidence: a clock that is before the backup's leaves the time since the backup unknown, so it then requires
+`--min-timestamp`. **A step that began after the backup and was undone remains open,** with the expected failure `commit_above_a_clock_step_that_followed_the_backup`.
+The backup and the clocks are the same with and without such a step, so no rule on them can refuse one case alone.
+
+| Option | Verdict |
+|---|---|
+| Always require `--trust-clocks` or `--min-timestamp`, also in a restore into a plain `init` | The only sound one. It breaks every restore procedure written for 0.5.0, at the moment of a disaster, so it was not made the default |
+| Ask only on a terminal | Scripts keep the wrong answer |
+| A larger margin | No margin bounds a step, and every successor would lead its clocks by it |
+| A history version on every read of a table at a timestamp | Refuses the repeated reads, but a later commit is still below an acknowledged one |
 
 ## A restore beside live tables
 
 A live `TENANT/_imports` gets the saved rows that it lacks. Refusing instead would fail every restore of 0.4.0's progress into a tenant with other imports.
 
 A key's row does not say which tables its commit wrote. So a restore refuses a live `TENANT/_idempotency` that the backup lacks only if it returns all
-tables of the tenant to the backup. If one stays, dropping the keys would apply that table's repeated commits twice.
+tables of the tenant to the backup. If one stays, dropping the keys would apply that table's repeated commits twice, and keeping them made a repeat on a restored
+table a duplicate without its rows. So the restore marks each committed key before it publishes, and sessions refuse a marked key. The mark is in the row, so later
+backups keep it. Comparing a table's creation with the commit timestamp would refuse fewer keys, but a later restore of both erases that evidence.
+A key whose commit wrote another tenant's table is not marked by that tenant's restore.
 
 ## Which cluster the seeds mean
 

@@ -3,19 +3,25 @@
 //! A session takes a key's commit timestamp from the history of its row, which a backup does not
 //! have. So the backup writes it into the row, as the field `committed_at`.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, QueryOptions,
-    ReadTarget, ReadTime, Result, Rows, RowsBuilder, Timestamp, split_collection_name,
+    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease,
+    QueryOptions, ReadTarget, ReadTime, Result, Rows, RowsBuilder, Timestamp,
+    split_collection_name,
 };
 use serde_json::Value;
 
 use crate::archive::Backup;
 use crate::import::is_progress_table;
+use crate::load::retry_overloaded;
 
 const TABLE_NAME: &str = "_idempotency";
 const TIMESTAMP_FIELD: &str = "committed_at";
+/// Set if a restore has replaced a table that the commit may have written.
+const SUPERSEDED_FIELD: &str = "is_superseded";
+/// The most keys that one transaction marks.
+const MAX_BATCH_KEYS: usize = 1000;
 
 pub(crate) fn is_idempotency_table(collection: &Collection) -> bool {
     collection.kind() == CollectionKind::Table
@@ -144,4 +150,59 @@ async fn has_committed_key(client: &Client, table: &Collection) -> Result<bool> 
         }
     }
     Ok(false)
+}
+
+/// Marks the committed keys of each tenant that gets one of the `restored` tables, and that keeps an
+/// idempotency table which `backup` lacks. A key's row does not say which tables its commit wrote,
+/// so a session refuses to report any of them as committed. Call it before the publication.
+pub(crate) async fn mark_superseded_keys(
+    lease: &Lease,
+    backup: &Backup,
+    visible: &HashMap<String, Collection>,
+    restored: &[Collection],
+) -> Result<()> {
+    let mut names = BTreeSet::new();
+    for table in restored {
+        if table.kind() == CollectionKind::Table && !is_progress_table(table) {
+            names.insert(format!("{}/{TABLE_NAME}", split_collection_name(table.name())?.0));
+        }
+    }
+    for record in &backup.manifest.collections {
+        names.remove(&record.name);
+    }
+    let tables = names.iter().filter_map(|name| visible.get(name));
+    for table in tables.filter(|it| is_idempotency_table(it)) {
+        let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
+        while let Some(chunk) = scan.next_chunk().await? {
+            let unmarked = chunk.rows.iter().filter(|row| mark_record(row.value).is_some());
+            let targets = Vec::from_iter(unmarked.map(|row| ReadTarget::key(table, row.key)));
+            for batch in targets.chunks(MAX_BATCH_KEYS) {
+                retry_overloaded(async || mark_rows(lease, table, batch).await).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Reads `targets` again, because a session may have expired or rewritten their rows.
+async fn mark_rows(lease: &Lease, table: &Collection, targets: &[ReadTarget]) -> Result<()> {
+    let update = lease.read_then_write(targets, |snapshot, transaction| {
+        for row in (0..targets.len()).flat_map(|index| snapshot.rows(index)) {
+            if let Some(marked) = mark_record(row.value) {
+                transaction.write(table, row.key, row.value, row.diff.wrapping_neg());
+                transaction.write(table, row.key, &marked, row.diff);
+            }
+        }
+        Ok(())
+    });
+    update.await.map(drop)
+}
+
+/// Returns `value` with `is_superseded`, if it is the record of a commit that lacks it.
+fn mark_record(value: &[u8]) -> Option<Vec<u8>> {
+    let mut record: Value = serde_json::from_slice(value).ok()?;
+    let fields = record.get_mut("v1")?.as_object_mut()?;
+    let is_changed = fields.get("is_committed")?.as_bool()?
+        && fields.insert(SUPERSEDED_FIELD.into(), true.into()).is_none();
+    is_changed.then(|| serde_json::to_vec(&record).ok())?
 }

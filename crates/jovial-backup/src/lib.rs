@@ -29,6 +29,6 @@ pub use backup::create_backup;
 pub use checksum::{Checksum, Contents, compute_collection_checksum};
 pub use export::{ExportSummary, export_collection};
 pub use import::{ImportSummary, import_file};
-pub use restore::{compute_floors, restore_backup};
+pub use restore::{compute_floors, create_floors, restore_backup};
 pub use row_file::compute_file_checksum;
 pub use text::TextReader;

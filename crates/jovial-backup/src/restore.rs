@@ -24,7 +24,7 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::idempotency::check_unsaved_keys;
+use crate::idempotency::{check_unsaved_keys, mark_superseded_keys};
 use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
@@ -37,16 +37,44 @@ const ROLE: &str = "restore";
 const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
 const CLOCK_MARGIN: Duration = Duration::from_secs(60);
+/// The part of `CLOCK_MARGIN` that restarts, which add up to 56 s, leave for a difference of clocks.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(4);
 
 /// Returns the floors for a new cluster that succeeds the one that `backup` came from, and may have
 /// run on after it. That cluster issued no timestamp above `min_timestamp` or the estimate.
 ///
-/// The floor of epochs and leases is the same number, because no cluster issues one per microsecond.
-pub fn compute_floors(backup: &Backup, min_timestamp: Timestamp) -> Floors {
+/// Without `min_timestamp`, it fails with `invalid` if this machine's clock is before that of the
+/// backup, since the time that the old cluster ran on is then unknown.
+pub fn compute_floors(backup: &Backup, min_timestamp: Option<Timestamp>) -> Result<Floors> {
     let Manifest { timestamp, wall_clock, .. } = backup.manifest;
-    let estimate = timestamp.max(wall_clock) + read_wall_clock().duration_since(wall_clock);
-    let timestamp = min_timestamp.max(estimate + CLOCK_MARGIN);
+    estimate_floor(timestamp, wall_clock, read_wall_clock(), min_timestamp).map(create_floors)
+}
+
+/// Returns the floors for a new cluster that succeeds one which issued no timestamp above `timestamp`.
+///
+/// The floor of epochs and leases is the same number, because no cluster issues one per microsecond.
+pub fn create_floors(timestamp: Timestamp) -> Floors {
     Floors { timestamp, epoch: Epoch(timestamp.0), lease: LeaseId(timestamp.0) }
+}
+
+/// `timestamp` and `wall_clock` are those of the backup.
+fn estimate_floor(
+    timestamp: Timestamp,
+    wall_clock: Timestamp,
+    now: Timestamp,
+    min_timestamp: Option<Timestamp>,
+) -> Result<Timestamp> {
+    if min_timestamp.is_none() && now + MAX_CLOCK_SKEW < wall_clock {
+        let message = format!(
+            "nothing was changed. This machine's clock is before the old cluster's at the backup, so \
+             it gives no bound on the timestamps after the backup. Correct it, or pass \
+             --min-timestamp with a timestamp above all that the old cluster issued: \
+             clock={now}, backup_clock={wall_clock}"
+        );
+        return Err(Error::invalid(message).into());
+    }
+    let estimate = timestamp.max(wall_clock) + now.duration_since(wall_clock);
+    Ok(min_timestamp.unwrap_or_default().max(estimate + CLOCK_MARGIN))
 }
 
 impl Backup {
@@ -158,6 +186,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
+        mark_superseded_keys(&leadership, backup, &restore.visible, &collections).await?;
         let quotas = restore.select_quotas().await?;
         client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
@@ -398,5 +427,21 @@ impl<'a> Restore<'a> {
             define_views(self.lease, &definitions).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_a_bound_if_the_clocks_were_set_back_since_the_backup() {
+        let (saved_at, hour) = (Timestamp(1_800_000_000_000_000), Duration::from_secs(3600));
+        let estimate = |now, min_timestamp| estimate_floor(saved_at, saved_at, now, min_timestamp);
+        assert_eq!(estimate(saved_at + hour, None).unwrap(), saved_at + hour + CLOCK_MARGIN);
+        assert_eq!(estimate(saved_at - MAX_CLOCK_SKEW, None).unwrap(), saved_at + CLOCK_MARGIN);
+        let error = estimate(saved_at - hour, None).unwrap_err();
+        assert!(error.to_string().contains("--min-timestamp"), "{error}");
+        assert_eq!(estimate(saved_at - hour, Some(saved_at + hour)).unwrap(), saved_at + hour);
     }
 }

@@ -198,6 +198,7 @@ function renderOverview(overview) {
 }
 
 function formatLag(row) {
+  if (row.is_refused) return createElement("span", "failed", "refused until `jovial recover accept`");
   if (row.is_in_gap) return createElement("span", "failed", "reads are refused");
   return row.lag_secs != null ? formatSeconds(row.lag_secs) : row.upper ? `at offset ${row.upper}` : "never written";
 }

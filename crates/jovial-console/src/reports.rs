@@ -1,5 +1,6 @@
 //! The console's data. Each report is computed at most once per period, however many pages poll it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -133,17 +134,32 @@ async fn build_overview(client: Client) -> Result<Value> {
 }
 
 async fn build_frontiers(client: Client) -> Result<Value> {
-    let (collections, present) =
-        (client.list_collections(None).await?, client.get_timestamp().await?);
+    let (mut collections, statuses) =
+        (client.list_collections(None).await?, client.get_node_statuses().await?);
+    // One refused collection fails a whole description, and a summary names only the first few.
+    let refusals = statuses.into_iter().flat_map(|(_, status)| status).flat_map(|status| {
+        status.refusals.into_iter().filter(move |it| status.led_groups.contains(&it.partition))
+    });
+    let refusals = Vec::from_iter(refusals);
+    let refused_names =
+        BTreeSet::from_iter(refusals.iter().flat_map(|it| &it.names).map(|it| &**it));
+    let unlisted = refusals.iter().filter(|it| it.count > it.names.len());
+    let omitted_partitions = BTreeSet::from_iter(unlisted.map(|it| it.partition));
+    collections.retain(|it| {
+        !refused_names.contains(it.name()) && !omitted_partitions.contains(&it.partition())
+    });
+    let refused = refused_names.iter().map(|name| json!({"collection": name, "is_refused": true}));
+    let present = client.get_timestamp().await?;
     let descriptions = client.describe_collections(&collections).await?;
     let mut uppers: Vec<_> =
         descriptions.iter().map(|it| (is_upper_in_gap(it), it.upper)).zip(&collections).collect();
     uppers.sort_by_key(|((is_in_gap, upper), _)| (!is_in_gap, *upper < MIN_CLOCK_UPPER, *upper));
-    let lagging = uppers.iter().take(MAX_LISTED_ROWS).map(|((is_in_gap, upper), collection)| {
+    let lagging = uppers.iter().map(|((is_in_gap, upper), collection)| {
         let has_lag = !is_in_gap && *upper >= MIN_CLOCK_UPPER;
         let lag_secs = has_lag.then(|| present.duration_since(*upper).as_secs_f64());
         json!({"collection": collection.to_string(), "upper": upper, "lag_secs": lag_secs, "is_in_gap": is_in_gap})
     });
+    let lagging = refused.take(MAX_LISTED_ROWS).chain(lagging.take(MAX_LISTED_ROWS));
     let mut holds = client.report_holds(&[]).await?;
     holds.truncate(MAX_LISTED_ROWS);
     Ok(json!({"lagging": lagging.collect::<Vec<_>>(), "holds": holds}))

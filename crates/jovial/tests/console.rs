@@ -484,3 +484,31 @@ async fn look_up_tenant_and_collection_and_name_failed_view_in_browser() {
         assert!(!page.contains('\u{202e}'), "{page}");
     }
 }
+
+#[tokio::test]
+async fn list_frontiers_while_a_collection_is_refused() {
+    let (mut cluster, address) = start_cluster(3, false);
+    wait_until("node 0 to have every entry", || {
+        let list_applied = |index| {
+            let replicas = cluster.get_node_status(index).unwrap().replicas;
+            Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
+        };
+        let others = [list_applied(1), list_applied(2)];
+        let own = list_applied(0);
+        others.iter().all(|other| own.iter().zip(other).all(|(own, other)| own >= other))
+    });
+    cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    for index in 1..3 {
+        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
+        cluster.nodes[index].restart().unwrap();
+    }
+    wait_until("the nodes to start", || {
+        (1..3).all(|index| cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
+    });
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    cluster.run(&["collection", "create", "acme/later"]);
+    let report: Value = wait_for_body(&address, "/api/frontiers", "lagging").await.parse().unwrap();
+    let expected = serde_json::json!({"collection": MARKUP_NAME, "is_refused": true});
+    assert_eq!(report["lagging"][0], expected, "{report}");
+    assert_eq!(report["lagging"][1]["collection"], "acme/later", "{report}");
+}

@@ -4,12 +4,14 @@ mod common;
 
 use std::time::Duration;
 
-use common::{TIMEOUT, TestCluster};
+use common::{TIMEOUT, TestCluster, wait_until};
+use jovial_api as api;
 use jovial_backup::{Backup, restore_backup};
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, Epoch, ErrorKind, HoldMode, LeaseOptions, OwnerKind,
     Timestamp,
 };
+use jovial_services_bench::connect_session;
 
 #[test]
 fn refuse_the_old_clusters_times_in_a_table_that_the_backup_lacks() {
@@ -126,4 +128,78 @@ fn refuse_to_replace_all_tables_of_a_tenant_beside_the_key_of_a_later_commit() {
     restore_orders().expect_success();
     cluster.run(&["collection", "drop", "acme/items", "acme/_idempotency"]);
     restore_orders().expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_to_report_a_key_as_committed_after_a_restore_of_some_tables() {
+    let mut cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["collection", "create", "acme/orders", "other/orders"]);
+    cluster.run(&["backup", &backup, "--tenant", "acme"]);
+    cluster.run(&["collection", "create", "acme/items"]);
+    let address = cluster.allocate_address().unwrap();
+    let _session = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let session = connect_session(&address).unwrap();
+    let commit = async |table: &str, key: &str| {
+        let write = api::Write { table: table.into(), key: "row".into(), ..Default::default() };
+        let (writes, idempotency_key) = (vec![write], key.into());
+        let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+        session.clone().commit(request).await.map(|response| response.into_inner().is_duplicate)
+    };
+    assert!(!commit("acme/orders", "acme/lost").await.unwrap());
+    assert!(!commit("other/orders", "other/kept").await.unwrap());
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["restore", &backup]);
+
+    let query = api::GetOutcomeRequest { idempotency_key: "acme/lost".into(), attempt_id: None };
+    let outcome = session.clone().get_outcome(query).await;
+    for status in [commit("acme/orders", "acme/lost").await.unwrap_err(), outcome.unwrap_err()] {
+        assert!(status.message().contains("a restore has since replaced tables"), "{status}");
+    }
+    assert!(cluster.read_keys("acme/orders").is_empty());
+    assert!(commit("other/orders", "other/kept").await.unwrap());
+    assert!(!commit("acme/orders", "acme/new").await.unwrap());
+    assert!(commit("acme/orders", "acme/new").await.unwrap());
+}
+
+/// Returns a cluster with `acme/orders` whose timeline is an hour ahead, as it is after a step of
+/// the clocks that was undone.
+fn start_cluster_ahead(backup: &str) -> (TestCluster, u64) {
+    let cluster = TestCluster::start(1);
+    let min_timestamp = cluster.get_node_status(0).unwrap().wall_clock.0 + 3_600_000_000;
+    let cluster = replace_cluster(cluster, &["--min-timestamp", &min_timestamp.to_string()]);
+    cluster.run(&["restore", backup]);
+    let timestamp = cluster.commit_row("acme/orders", "lost", "");
+    assert!(timestamp > min_timestamp);
+    (cluster, timestamp)
+}
+
+/// Erases the only node of `cluster`, and runs `init` with `arguments`.
+fn replace_cluster(mut cluster: TestCluster, arguments: &[&str]) -> TestCluster {
+    cluster.nodes[0].kill();
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.nodes[0].restart().unwrap();
+    cluster.run(&[&["init"], arguments].concat());
+    cluster
+}
+
+/// Returns a cluster, and its backup with the table `acme/orders`.
+fn create_saved_cluster() -> (TestCluster, String) {
+    let cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.run(&["backup", &backup]);
+    (cluster, backup)
+}
+
+#[test]
+#[should_panic(expected = "the successor committed below the lost cluster")]
+fn commit_above_a_clock_step_that_followed_the_backup() {
+    let (_saved, backup) = create_saved_cluster();
+    let (lost, lost_timestamp) = start_cluster_ahead(&backup);
+    let successor = replace_cluster(lost, &["--from-backup", &backup]);
+    successor.run(&["restore", &backup]);
+    let timestamp = successor.commit_row("acme/orders", "new", "");
+    assert!(timestamp > lost_timestamp, "the successor committed below the lost cluster");
 }

@@ -55,6 +55,9 @@ enum Record {
         /// The attempt that committed, if it had a name.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         attempt_id: Option<String>,
+        /// A restore has replaced a table that the commit may have written.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_superseded: bool,
         /// The commit timestamp. The store fills it in only if it is the last field, and `null`.
         #[serde(default)]
         committed_at: Option<Timestamp>,
@@ -137,6 +140,15 @@ impl IdempotencyKey {
         match self.find_record(&snapshot)? {
             None => Ok(KeyState::Unused(snapshot.timestamp())),
             Some(Record::V1 { is_committed: false, .. }) => Ok(KeyState::Aborted),
+            Some(record @ Record::V1 { is_superseded: true, .. }) => {
+                let message = format!(
+                    "the idempotency_key has committed, but a restore has since replaced tables of \
+                     its tenant. Read the rows, and repeat the missing ones with a new key: \
+                     commit_timestamp={}",
+                    record.estimate_commit_timestamp()
+                );
+                Err(Error::new(ErrorKind::Compacted, message))
+            }
             Some(record) => {
                 self.find_commit(record, snapshot.timestamp()).await.map(KeyState::Committed)
             }
@@ -224,8 +236,14 @@ impl IdempotencyKey {
         let target = &self.targets[if is_committed { 0 } else { self.targets.len() - 1 }];
         let written_at = self.lease.client().estimate_timestamp();
         let attempt_id = self.attempt_id.clone().filter(|_| is_committed);
-        let record =
-            Record::V1 { is_committed, read_timestamp, written_at, committed_at: None, attempt_id };
+        let record = Record::V1 {
+            is_committed,
+            read_timestamp,
+            written_at,
+            committed_at: None,
+            attempt_id,
+            is_superseded: false,
+        };
         let value = serde_json::to_vec(&record).expect("a record has no map");
         transaction.write_key_record(&target.collection, &target.range.start, &value);
     }

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use jovial_backup::{Backup, compute_floors};
+use jovial_backup::{Backup, compute_floors, create_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
 use jovial_console::check_service_readiness;
-use jovial_proto::control::Floors;
 use jovial_types::{Error, ErrorKind, Timestamp};
 use serde_json::json;
 use tokio::time::Instant;
@@ -25,8 +24,9 @@ pub struct InitArgs {
     /// Follow it with `jovial restore`
     #[arg(long, value_name = "DIRECTORY")]
     from_backup: Option<PathBuf>,
-    /// Also start above this timestamp, if the old cluster's clocks were far ahead
-    #[arg(long, value_name = "MICROSECONDS", requires = "from_backup")]
+    /// Start timestamps and epochs above this. Pass it if this cluster replaces one whose timestamps
+    /// may have been ahead of the clocks, or with --from-backup, ran ahead after the backup
+    #[arg(long, value_name = "MICROSECONDS")]
     #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
     min_timestamp: Option<u64>,
 }
@@ -40,8 +40,11 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
     let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
     let backup = arguments.from_backup.as_ref().map(|it| runtime::block_on(Backup::open(it)));
     let backup = backup.transpose()?;
-    let min_timestamp = Timestamp(arguments.min_timestamp.unwrap_or_default());
-    let floors = backup.as_ref().map_or(Floors::default(), |it| compute_floors(it, min_timestamp));
+    let min_timestamp = arguments.min_timestamp.map(Timestamp);
+    let floors = match backup {
+        Some(backup) => compute_floors(&backup, min_timestamp)?,
+        None => min_timestamp.map(create_floors).unwrap_or_default(),
+    };
     let cluster_id = runtime::block_on(async {
         wait_for_nodes(&client, &addresses, false).await?;
         let cluster_id = initialize_cluster(&client, &addresses, floors).await?;
