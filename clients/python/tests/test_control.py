@@ -265,6 +265,10 @@ def test_refuse_plain_offset_that_created_source_answered_before_its_replacement
         lease.open_writer(name).append([("new", "", 1, 1)], 5)
         with pytest.raises(jovial.CompactedError):
             client.read(name, timestamp=offset)
+        with jovial.Client(cluster.sessions) as restarted:
+            assert restarted.describe_collection(name).since <= offset
+            with pytest.raises(jovial.CompactedError):
+                next(restarted.listen(name, from_timestamp=offset))
 
 
 def test_follow_moved_source(cluster: Cluster, client: jovial.Client, table: str) -> None:

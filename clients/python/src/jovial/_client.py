@@ -364,8 +364,6 @@ class Client:
     def describe_collection(self, name: str) -> CollectionDescription:
         request = api.DescribeCollectionRequest(name=name)
         _, response = self._connection.query(request, api.DescribeCollectionResponse)
-        if response.kind == api.COLLECTION_KIND_SOURCE:
-            self._offset_versions.record_source(name, response.history_version)
         return CollectionDescription(
             name=response.name,
             kind=decode_kind(response.kind),

@@ -11,9 +11,10 @@ TIMELINE_START = 10**15
 
 
 class OffsetVersions:
-    """The first history version of each source that one client has created or described.
+    """The first history version of each source that one client has created.
 
-    A version is never replaced, so an offset has one answer for as long as the client lives.
+    A version is never replaced, so an offset has one answer for as long as the client lives. A
+    description supplies none, since the caller may have stored its offset in an earlier history.
     """
 
     def __init__(self) -> None:
