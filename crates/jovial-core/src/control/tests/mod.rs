@@ -197,7 +197,8 @@ fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     // The timeline is over `MAX_UNSEEN_LEAD` ahead, so it waits for `CEILING_MARGIN` before its jump.
     assert!(cluster.now < restarted_at + 13 * SECOND);
     let release_delay = cluster.run_until(|it| it.is_released(3, silent));
-    assert!(cluster.now >= restarted_at + 20 * SECOND && release_delay < 22 * SECOND);
+    assert!(release_delay < 22 * SECOND);
+    assert!((restarted_at + 20 * SECOND..restarted_at + 30 * SECOND).contains(&cluster.now));
     assert!(cluster.publish_stamp(3) > after + release_delay.mul_f64(0.89));
 }
 
