@@ -261,6 +261,19 @@ async fn refuse_hold_that_a_gap_raises_above_the_drop_of_its_source() {
     assert_error_kind(hold_at(present).await, ErrorKind::NotFound);
 }
 
+/// An open bug: a description makes the handle supply the current version for any offset.
+#[tokio::test]
+#[should_panic(expected = "the stored offset was answered by another history")]
+async fn refuse_stored_offset_through_handle_that_has_described_the_successor() {
+    let fixture = Fixture::start().await;
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
+    load_source(&fixture, "new", Timestamp(10)).await;
+    let source = resolve_name(&fixture).await;
+    fixture.client.describe_collection(&source).await.unwrap();
+    let keys = fixture.read_keys(&source, ReadTime::At(Timestamp(9))).await;
+    assert!(keys.is_err(), "the stored offset was answered by another history: {keys:?}");
+}
+
 #[tokio::test]
 async fn refuse_offset_of_replaced_source_that_is_marked_derived() {
     let fixture = Fixture::start().await;
