@@ -19,9 +19,6 @@ use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
 use crate::{Monotonic, Now};
 
-/// A message of this size is *large*. The driver reports its progress with `Input::PeerLinkBusy`.
-pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
-
 /// A deterministic state machine. The driver passes a batch of inputs, calls `poll`, executes the
 /// outputs in order, and sleeps until the next input or the returned deadline.
 pub trait Plane {
@@ -86,10 +83,7 @@ impl PeerMessage {
         match self.get_contents() {
             Self::Timeline(message) => message.is_deferrable(),
             Self::Data(message) => message.is_deferrable(),
-            // A ping that takes a detour would be deferred twice in each direction.
-            Self::Routing(_) => {
-                matches!(self, Self::Routing(RoutingMessage::Ping(_) | RoutingMessage::Pong(_)))
-            }
+            Self::Routing(_) => matches!(self, Self::Routing(it) if it.is_deferrable()),
             _ => false,
         }
     }
@@ -108,6 +102,7 @@ impl PeerMessage {
         matches!(
             self.get_contents(),
             Self::Control(ControlMessage::Forward(_))
+                | Self::Routing(RoutingMessage::Chunk(_))
                 | Self::Data(
                     DataMessage::Forward(_)
                         | DataMessage::Request { request: PartitionRequest::Prepare { .. }, .. }
@@ -129,11 +124,6 @@ pub enum Input {
     /// The connection to `node` was closed or refused: a hint that its process has ended.
     PeerDisconnected {
         node: NodeId,
-    },
-    /// `byte_count` bytes of a large message have arrived from `node`, whose later messages wait behind it.
-    PeerLinkBusy {
-        node: NodeId,
-        byte_count: usize,
     },
     /// Messages to or from `node` may have been lost, because a connection was closed or a dial failed.
     PeerMessagesLost {

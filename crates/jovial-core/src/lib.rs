@@ -19,8 +19,6 @@ mod time;
 pub mod timeline;
 mod transaction;
 
-pub use io::{
-    Caller, ConnectionId, Input, LARGE_MESSAGE_BYTES, Output, PeerMessage, Plane, PlaneKind,
-};
+pub use io::{Caller, ConnectionId, Input, Output, PeerMessage, Plane, PlaneKind};
 pub use partition::{TransactionId, TransactionStep, list_transaction_steps};
 pub use time::{Monotonic, Now};

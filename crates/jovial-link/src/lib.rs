@@ -1,12 +1,16 @@
-//! The timing of links between processes, for clients and nodes alike.
+//! The timing and the flow control of links between processes, for clients and nodes alike.
 //!
 //! Nothing here performs I/O or reads a clock. A time is a `Duration` since any fixed origin.
 #![warn(missing_docs)]
 
+mod chunk_queue;
+mod credit_window;
 mod failure_detector;
 mod fair_queue;
 mod scheduler;
 
+pub use chunk_queue::{ChunkQueue, Divisible};
+pub use credit_window::{CreditWindow, MAX_SMALL_MESSAGE_BYTES};
 pub use failure_detector::{FailureDetector, RunningClock};
 pub use fair_queue::FairQueue;
 pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteBudget, WriteClass};

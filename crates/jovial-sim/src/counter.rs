@@ -274,7 +274,7 @@ impl Plane for CounterPlane {
                 self.host.handle_message(from, message)
             }
             Input::PeerDisconnected { node } => self.host.handle_disconnect(node),
-            Input::PeerMessagesLost { .. } | Input::PeerLinkBusy { .. } => {}
+            Input::PeerMessagesLost { .. } => {}
             Input::Log(event) => self.host.handle_log_event(event),
             Input::Storage(event) => self.host.handle_storage_event(event),
             Input::BeginShutdown => self.host.begin_shutdown(),

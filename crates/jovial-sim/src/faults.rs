@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use jovial_core::replica::Trust;
 use jovial_core::storage::{DiskLevel, StorageEvent};
-use jovial_core::{Input, PlaneKind};
-use jovial_types::{GroupId, NodeId, Timestamp};
+use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
+use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
 pub use self::disks::force_recovery;
 use crate::connection::ConnectionFilter;
@@ -24,6 +24,8 @@ use crate::workload::MAX_PROCESS_COUNT;
 use crate::world::{Environment, Event, Trigger};
 
 const PLANES: [PlaneKind; 2] = [PlaneKind::Control, PlaneKind::Data];
+/// The size of the replies and the commits that accompany `Fault::LowBandwidth`.
+pub const LARGE_MESSAGE_BYTES: usize = 300_000;
 const HOUR_MICROS: i64 = 3_600_000_000;
 
 /// A kind of fault.
@@ -96,7 +98,7 @@ pub enum Fault {
     /// Like `SlowLink`, on the links to all other nodes.
     SlowNetwork,
     /// For 20 s the node's data plane has 50 kB/s, inbound, outbound or both, on one link or on all,
-    /// beside messages of 300 kB. Only `--fault` selects it.
+    /// beside replies of 300 kB. Only `--fault` selects it.
     LowBandwidth,
 }
 
@@ -530,24 +532,23 @@ impl Injector {
             .collect()
     }
 
-    /// Sends a large message on most of `links` every few seconds, and waits until all have arrived.
+    /// Has a large reply, which no gateway waits for, sent on most of `links` every few seconds.
     async fn throttle_links(&self, links: Vec<(NodeId, NodeId)>) {
         let simulation = &self.simulation;
         let until = simulation.now() + Duration::from_secs(20);
-        let queues = links.iter().map(|link| (*link, Duration::ZERO));
-        simulation.world().environment.network.throttled_links.extend(queues);
+        simulation.world().environment.network.throttled_links.extend(&links);
         while simulation.now() < until {
-            for link in links.iter().filter(|_| simulation.draw_bool(0.8)) {
-                simulation.world().environment.queue_bytes(*link, 300_000);
+            for (from, to) in links.iter().filter(|_| simulation.draw_bool(0.8)) {
+                let caller =
+                    Caller { gateway: Some(*to), ..Caller::new(ConnectionId(u64::MAX), 0) };
+                let result = Err(Error::invalid("x".repeat(LARGE_MESSAGE_BYTES)));
+                self.with_node(*from, |node, environment| {
+                    node.push_input(environment, PlaneKind::Data, Input::Page { caller, result })
+                });
             }
             simulation.sleep(simulation.choose_millis(&[3000, 6000, 10_000])).await;
         }
-        let queues = std::mem::take(&mut simulation.world().environment.network.throttled_links);
-        // The queue of an overloaded link can outlast the run. No other fault may overlap it.
-        let idle_at = queues.into_values().fold(simulation.now(), Duration::max);
-        while simulation.now() < idle_at && simulation.is_fault_phase() {
-            simulation.sleep(Duration::from_millis(100)).await;
-        }
+        simulation.world().environment.network.throttled_links.clear();
     }
 
     /// Raises the delay of `directions` for 8 s, and keeps it for 16 s.

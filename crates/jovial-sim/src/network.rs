@@ -1,9 +1,9 @@
 //! A network that loses, delays, reorders and duplicates messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use jovial_core::{ConnectionId, Input, LARGE_MESSAGE_BYTES, PeerMessage, PlaneKind};
+use jovial_core::{ConnectionId, Input, PeerMessage, PlaneKind};
 use jovial_types::NodeId;
 use rand::Rng;
 use serde::Serialize;
@@ -14,9 +14,7 @@ use crate::world::{Environment, Event};
 pub const ZONE_COUNT: u32 = 3;
 /// The mean extra delay of a late message. It can outlast an election or a restart.
 const LATE_DELAY: Duration = Duration::from_millis(700);
-/// A throttled link carries a packet of `PACKET_BYTES` in this time, which is 50 kB/s.
-const PACKET_INTERVAL: Duration = Duration::from_millis(30);
-const PACKET_BYTES: u32 = 1500;
+const THROTTLED_BYTES_PER_SEC: u32 = 50_000;
 
 /// Returns the size of `value` when it is encoded.
 pub fn count_bytes(value: &impl Serialize) -> usize {
@@ -81,9 +79,9 @@ pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// The extra delay of each slow direction between two nodes.
     pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
-    /// The directions whose data plane has low bandwidth, each with the time at which its queue is empty.
-    pub throttled_links: BTreeMap<(NodeId, NodeId), Duration>,
-    /// When each direction has sent its queue at `Scenario::link_bytes_per_sec`.
+    /// The directions whose data plane has low bandwidth.
+    pub throttled_links: BTreeSet<(NodeId, NodeId)>,
+    /// When each direction with a limited bandwidth has sent what it was given.
     idle_times: BTreeMap<(NodeId, NodeId), Duration>,
     pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
@@ -122,20 +120,16 @@ impl Environment {
         (!self.draw_fault()).then(|| self.draw_latency(from.0, to.0))
     }
 
-    /// Queues a message of `byte_count` on `link`. Returns the time until it is sent, if `link` is throttled.
-    pub fn queue_bytes(&mut self, link: (NodeId, NodeId), byte_count: usize) -> Option<Duration> {
-        let idle_at = self.network.throttled_links.get_mut(&link)?;
-        let wait = idle_at.saturating_sub(self.now);
-        let duration = PACKET_INTERVAL * byte_count as u32 / PACKET_BYTES;
-        *idle_at = self.now + wait + duration;
-        if byte_count >= LARGE_MESSAGE_BYTES {
-            for index in 1..=byte_count as u32 / PACKET_BYTES {
-                let input = Input::PeerLinkBusy { node: link.0, byte_count: PACKET_BYTES as usize };
-                let event = Event::Peer { to: link.1, plane: PlaneKind::Data, input };
-                self.schedule(wait + PACKET_INTERVAL * index, event);
-            }
-        }
-        Some(wait + duration)
+    /// Queues `message` between two data planes. Returns the time until its last byte is sent.
+    fn queue_message(&mut self, link: (NodeId, NodeId), message: &PeerMessage) -> Duration {
+        let is_throttled = self.network.throttled_links.contains(&link);
+        let throttled_rate = is_throttled.then_some(THROTTLED_BYTES_PER_SEC);
+        let Some(rate) = throttled_rate.or(self.scenario.link_bytes_per_sec) else {
+            return Duration::ZERO;
+        };
+        let idle_at = self.network.idle_times.entry(link).or_default();
+        *idle_at = self.now.max(*idle_at) + Duration::from_secs(count_bytes(message) as u64) / rate;
+        *idle_at - self.now
     }
 
     pub fn send_peer_message(
@@ -147,22 +141,11 @@ impl Environment {
         let buffered = match self.network.cuts.get(&(from, to)) {
             Some(Cut { until, mode: CutMode::Buffer }) => until.saturating_sub(self.now),
             Some(_) => return,
-            None if [source, plane] == [PlaneKind::Data; 2]
-                && self.network.throttled_links.contains_key(&(from, to)) =>
-            {
-                self.queue_bytes((from, to), count_bytes(&message)).unwrap_or_default()
-            }
             None => self.network.link_delays.get(&(from, to)).copied().unwrap_or_default(),
         };
-        let buffered = match self.scenario.link_bytes_per_sec {
-            Some(rate) if [source, plane] == [PlaneKind::Data; 2] => {
-                let idle_at = self.network.idle_times.entry((from, to)).or_default();
-                let duration = Duration::from_secs(count_bytes(&message) as u64) / rate;
-                *idle_at = self.now.max(*idle_at) + duration;
-                buffered + (*idle_at - self.now)
-            }
-            _ => buffered,
-        };
+        let is_data_link = [source, plane] == [PlaneKind::Data; 2];
+        let buffered = buffered
+            + if is_data_link { self.queue_message((from, to), &message) } else { Duration::ZERO };
         let class = MessageClass::of(plane, &message);
         let stalls = self.network.message_stalls.iter().filter(|stall| {
             stall.class == class

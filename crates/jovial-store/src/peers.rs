@@ -3,7 +3,8 @@
 //!
 //! A link opens when there is something to send, and carries both directions, so that TCP's
 //! acknowledgements ride on replies. If both nodes dial at once, both send on the connection that
-//! the lower id opened. Messages are dropped when the peer is unreachable or too slow.
+//! the lower id opened. Messages are lost only with a connection or a dial, and the plane is told.
+//! Its credits bound what is queued here.
 //!
 //! A silent connection may be congested, or deep in TCP's backoff after a network partition. So it
 //! stays in use while new ones are dialled, and whichever answers first wins.
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use jovial_core::{Input, LARGE_MESSAGE_BYTES, PeerMessage, PlaneKind};
+use jovial_core::{Input, PeerMessage, PlaneKind};
 use jovial_link::WriteClass;
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
 use jovial_types::{ErrorKind, NodeId};
@@ -33,15 +34,8 @@ const DEAD_INTERVAL_COUNT: u32 = 25;
 const SLOW_DIAL_DURATION: Duration = Duration::from_secs(1);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
-/// Messages are dropped while more than this is queued for a peer.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// The most messages that wait for a dial.
-const MAX_WAITING_MESSAGES: usize = 256;
-/// A reader lets the plane run after this many bytes.
-const READ_BATCH_BYTES: usize = 64 << 10;
-/// A link is busy once large frames have been arriving for this long without a break. On a fast link
-/// they delay nothing, and its timeouts and round trips stay in force.
-const MIN_BUSY_DURATION: Duration = Duration::from_millis(20);
+/// A connection with this much unwritten is closed. Only messages that need no credit can add up to it.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 /// A message and the plane that it is for. `None` is a keepalive.
 type PeerFrame = Option<(PlaneKind, PeerMessage)>;
@@ -114,14 +108,10 @@ impl PeerLinks {
     pub fn send(&mut self, peer: NodeId, plane: PlaneKind, message: PeerMessage) {
         let (link, is_deferrable) = (self.links.entry(peer).or_default(), message.is_deferrable());
         let Some(LinkConnection { sender, .. }) = link.connections.last() else {
-            if link.waiting.len() < MAX_WAITING_MESSAGES {
-                link.waiting.push((plane, message));
-            }
+            link.waiting.push((plane, message));
             return self.start_dial(peer);
         };
-        if link.queued_bytes < MAX_QUEUED_BYTES {
-            link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
-        }
+        link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
         let class = if is_deferrable { WriteClass::Deferrable } else { WriteClass::Peer };
         match self.unscheduled.iter_mut().find(|(other, _)| *other == peer) {
             Some((_, previous)) if !is_deferrable => *previous = class,
@@ -235,7 +225,7 @@ impl PeerLinks {
 }
 
 /// Passes the messages of `peer` to the plane until the connection ends. Runs on the plane's
-/// thread, so a busy plane slows the peer down instead of growing its mailbox.
+/// thread, and reads all that has arrived, which the plane's credits bound.
 pub async fn serve_link(
     connection: Connection,
     plane: PlaneKind,
@@ -249,8 +239,7 @@ pub async fn serve_link(
     let report = |change| mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
     report(LinkChange::Opened { id, sender: sender.clone(), is_outgoing });
     let report_silence = |is_silent| report(LinkChange::SilenceChanged { id, is_silent });
-    let Err(error) =
-        receive_messages(reader, &sender, (peer, plane), &mailboxes, report_silence).await;
+    let Err(error) = receive_messages(reader, &sender, peer, &mailboxes, report_silence).await;
     if error.kind() == std::io::ErrorKind::InvalidData {
         tracing::warn!(%peer, %error, "closing a link");
     }
@@ -258,43 +247,17 @@ pub async fn serve_link(
     report(LinkChange::Closed { id });
 }
 
-/// The consecutive reads of a connection that have ended inside a large frame.
-#[derive(Default)]
-struct LargeFrames {
-    started_at: Option<Instant>,
-    unreported_bytes: usize,
-}
-
-impl LargeFrames {
-    /// Returns the bytes to report, if the link is busy.
-    fn record_read(
-        &mut self,
-        now: Instant,
-        byte_count: usize,
-        is_in_large_frame: bool,
-    ) -> Option<usize> {
-        if !is_in_large_frame {
-            *self = Self::default();
-            return None;
-        }
-        self.unreported_bytes += byte_count;
-        let is_busy = now >= *self.started_at.get_or_insert(now) + MIN_BUSY_DURATION;
-        is_busy.then(|| std::mem::take(&mut self.unreported_bytes))
-    }
-}
-
 async fn receive_messages(
     mut reader: FrameReader,
     sender: &FrameSender,
-    (from, plane): (NodeId, PlaneKind),
+    from: NodeId,
     mailboxes: &PlaneMailboxes,
     report_silence: impl Fn(bool),
 ) -> std::io::Result<std::convert::Infallible> {
     let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
     keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut silent_interval_count, mut large_frames) = (0, LargeFrames::default());
+    let mut silent_interval_count = 0;
     loop {
-        let previous_bytes = reader.buffered_bytes();
         tokio::select! {
             biased;
             result = reader.fill_buffer() => {
@@ -302,24 +265,15 @@ async fn receive_messages(
                 if std::mem::take(&mut silent_interval_count) > SILENT_INTERVAL_COUNT {
                     report_silence(false);
                 }
-                let byte_count = reader.buffered_bytes() - previous_bytes;
-                let is_large_batch = reader.buffered_bytes() >= READ_BATCH_BYTES;
                 while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
                     if let Some((plane, message)) = frame {
                         mailboxes.send_input(plane, Input::Peer { from, message });
                     }
                 }
-                let is_large = reader.next_frame_bytes().is_some_and(|it| it >= LARGE_MESSAGE_BYTES);
-                if let Some(byte_count) = large_frames.record_read(Instant::now(), byte_count, is_large) {
-                    mailboxes.send_input(plane, Input::PeerLinkBusy { node: from, byte_count });
-                }
-                if is_large_batch {
-                    tokio::task::yield_now().await;
-                }
             }
             _ = keepalive.tick() => {
                 silent_interval_count += 1;
-                if silent_interval_count > DEAD_INTERVAL_COUNT {
+                if silent_interval_count > DEAD_INTERVAL_COUNT || sender.queued_bytes() > MAX_QUEUED_BYTES {
                     return Err(std::io::ErrorKind::TimedOut.into());
                 }
                 if silent_interval_count > SILENT_INTERVAL_COUNT {
@@ -328,29 +282,5 @@ async fn receive_messages(
                 sender.send::<PeerFrame>(&None)?;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn report_only_large_frames_that_take_time() {
-        let (started_at, mut frames) = (Instant::now(), LargeFrames::default());
-        let reads = [
-            (0, true),
-            (1, true),
-            (2, false),
-            (100, true),
-            (110, true),
-            (120, true),
-            (121, true),
-            (122, false),
-        ];
-        let reports = reads.map(|(millis, is_in_large_frame)| {
-            frames.record_read(started_at + Duration::from_millis(millis), 1000, is_in_large_frame)
-        });
-        assert_eq!(reports, [None, None, None, None, None, Some(3000), Some(1000), None]);
     }
 }

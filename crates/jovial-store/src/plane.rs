@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::frontier::FrontierEvent;
+use crate::io_poll::IoPoll;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::peers::{LinkEvent, PeerLinks};
@@ -139,6 +140,7 @@ impl PlaneDriver {
         let (clock, mailbox) = (self.member.clock, self.member.planes.get(self.kind).clone());
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
+        let io_poll = IoPoll::new().expect("the process has a file descriptor for each plane");
         loop {
             mailbox.take_all(&mut events);
             let now = clock.read();
@@ -151,8 +153,7 @@ impl PlaneDriver {
             let deadline = deadline.min(self.flush(now.monotonic));
 
             if deadline <= now.monotonic || !mailbox.is_empty() {
-                // Lets the runtime read the sockets.
-                tokio::task::yield_now().await;
+                io_poll.wait_for_poll().await;
                 continue;
             }
             // A timer that is too early costs one idle poll, which is cheaper than moving it often.

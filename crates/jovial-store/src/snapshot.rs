@@ -20,15 +20,15 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::dialer::Dialer;
+use crate::paced_stream::{PacedSender, confirm_transfer, receive_value};
 use crate::plane::PlaneMailboxes;
 
-/// The longest that connecting or one chunk may take.
+/// The longest that connecting or the wait for a credit may take.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that the receiver may take to verify and sync the files.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most partitions in transfer to one node. The authority and the catalog never wait.
 const MAX_TRANSFERS_PER_PEER: usize = 4;
-const MAX_QUEUED_BYTES: usize = 1 << 20;
 
 /// What the receiver already has, or why it refuses.
 type OfferAnswer = Result<SnapshotProgress, String>;
@@ -94,18 +94,19 @@ impl SnapshotSender {
         let mut sent_bytes = sender.send(&(header, offer))?;
         let answer: OfferAnswer = timeout(STEP_TIMEOUT, reader.receive()).await??;
         source.resume_from(answer.map_err(anyhow::Error::msg)?);
+        let mut sender = PacedSender::new(reader, sender);
         loop {
             let chunk;
-            (chunk, source) = spawn_blocking(move || (source.read_chunk(), source)).await?;
+            let read = spawn_blocking(move || (source.read_chunk(), source));
+            (chunk, source) = sender.run_task(read).await??;
             let chunk = chunk?;
-            let chunk_bytes = sender.send(&chunk)?;
+            let chunk_bytes = sender.send_value(&chunk, STEP_TIMEOUT).await?;
             sent_bytes += chunk_bytes;
             if chunk.is_none() {
-                timeout(FINISH_TIMEOUT, reader.receive::<()>()).await??;
+                timeout(FINISH_TIMEOUT, sender.wait_for_confirmation()).await??;
                 return Ok(sent_bytes);
             }
-            timeout(STEP_TIMEOUT, sender.wait_for_capacity(MAX_QUEUED_BYTES)).await?;
-            tokio::time::sleep_until(self.reserve_bandwidth(chunk_bytes)).await;
+            sender.run_task(tokio::time::sleep_until(self.reserve_bandwidth(chunk_bytes))).await?;
         }
     }
 
@@ -132,11 +133,10 @@ pub async fn receive_snapshot(
     let mut sink = sink?;
     // The sender's rate limit is shared with its other transfers, so a chunk can take long.
     while let Some(chunk) =
-        timeout(FINISH_TIMEOUT, reader.receive::<Option<SnapshotChunk>>()).await??
+        receive_value::<Option<SnapshotChunk>>(&mut reader, &sender, FINISH_TIMEOUT).await?
     {
         sink = spawn_blocking(move || sink.write_chunk(chunk).map(|()| sink)).await??;
     }
     spawn_blocking(move || sink.finish(from, header)).await??;
-    sender.send(&())?;
-    Ok(())
+    confirm_transfer(&sender)
 }

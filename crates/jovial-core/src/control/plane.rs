@@ -115,7 +115,7 @@ impl ControlPlane {
             shared,
             groups: Groups { rebuild_delay: DEFAULT_REBUILD_DELAY, ..Groups::default() },
             requests: ControlRequests::new(config.node, config.seed),
-            routes: Routes::new(config.node, PlaneKind::Control, now.monotonic),
+            routes: Routes::new(config, PlaneKind::Control, now.monotonic),
         }
     }
 
@@ -265,7 +265,7 @@ impl ControlPlane {
 
 impl Plane for ControlPlane {
     fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
-        let Some(input) = self.routes.filter_input(input) else { return };
+        let Some(input) = self.routes.filter_input(now.monotonic, input) else { return };
         let start = outputs.len();
         match input {
             Input::Peer { from, message } => self.handle_message(now, from, message, outputs),
@@ -273,7 +273,6 @@ impl Plane for ControlPlane {
                 self.route_request(now, (caller, principal), request, outputs)
             }
             Input::PeerDisconnected { node } => self.shared.host.handle_disconnect(node),
-            Input::PeerLinkBusy { node, .. } => self.shared.host.handle_busy_link(node),
             Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
@@ -287,14 +286,15 @@ impl Plane for ControlPlane {
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
         let (start, mut events) = (outputs.len(), Vec::new());
-        for node in self.routes.poll(now.monotonic, &self.shared.topology) {
+        let get_leader = |group| self.shared.host.get_leader(group);
+        for node in self.routes.poll(now.monotonic, &self.shared.topology, get_leader) {
             self.requests.handle_lost_messages(
                 (&self.routes, &self.shared.topology),
                 node,
                 outputs,
             );
         }
-        self.routes.report_stalled_links(&mut self.shared.host);
+        self.shared.host.record_congestion(self.routes.take_congested_appends());
         loop {
             let host_deadline = self.shared.host.poll(now.monotonic, outputs, &mut events);
             let context = &mut self.shared.create_context(now, outputs);

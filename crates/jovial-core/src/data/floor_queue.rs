@@ -7,15 +7,11 @@ use jovial_proto::data::DataRequest;
 use jovial_types::{NodeId, Timestamp};
 
 use crate::partition::Transaction;
-use crate::routing::is_large_message;
 use crate::timeline::{Batch, FloorTicket, TimelineClient};
 use crate::{Caller, Monotonic};
 
 /// How long a request waits for a timeline that this node cannot reach.
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a large `Prepare`. Its floor read may queue behind the transaction's other parts, and
-/// its coordinator does not repeat it while links are busy.
-const LARGE_PREPARE_FLOOR_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub enum Waiter {
@@ -85,56 +81,7 @@ impl FloorQueue {
     }
 
     pub fn pop_expired(&mut self, now: Monotonic) -> Option<Waiter> {
-        let may_wait = |queued: &Queued| {
-            now < queued.arrived_at + LARGE_PREPARE_FLOOR_TIMEOUT
-                && matches!(&queued.waiter, Waiter::Prepare(_, share) if is_large_message(share))
-        };
-        self.queues.values_mut().find_map(|queue| {
-            let mut overdue = queue.iter().take_while(|it| now >= it.arrived_at + FLOOR_TIMEOUT);
-            let index = overdue.position(|queued| !may_wait(queued))?;
-            Some(queue.remove(index)?.waiter)
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use jovial_proto::LeaseToken;
-    use jovial_proto::data::{Attempt, TransactionPart};
-    use jovial_types::{CollectionId, LeaseId, RowsBuilder};
-
-    use super::*;
-
-    fn build_prepare(value_bytes: usize) -> Queued {
-        let mut rows = RowsBuilder::default();
-        rows.push(b"key", &vec![0; value_bytes], 1);
-        let lease_token =
-            LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
-        let share = Transaction {
-            attempt: Attempt { lease_token, sequence: 1, watermark: 0 },
-            part: TransactionPart {
-                writes: vec![(CollectionId(1), rows.finish())],
-                ..TransactionPart::default()
-            },
-            participants: Vec::new(),
-            is_conditional: false,
-            conflict: None,
-            digest: 0,
-        };
-        Queued {
-            waiter: Waiter::Prepare(NodeId(1), Box::new(share)),
-            batch: None,
-            ticket: FloorTicket(1),
-            local_floor: Timestamp::MIN,
-            arrived_at: Monotonic::ZERO,
-        }
-    }
-
-    #[test]
-    fn extend_floor_timeout_only_of_large_prepare() {
-        let mut queue = FloorQueue::default();
-        queue.queues.insert(NodeId(1), [100_000, 100].map(build_prepare).into());
-        let count_expired = |now| std::iter::from_fn(|| queue.pop_expired(now)).count();
-        assert_eq!([999, 1000, 4000].map(Monotonic::from_millis).map(count_expired), [0, 1, 1]);
+        let is_overdue = |queued: &mut Queued| now >= queued.arrived_at + FLOOR_TIMEOUT;
+        Some(self.queues.values_mut().find_map(|queue| queue.pop_front_if(is_overdue))?.waiter)
     }
 }

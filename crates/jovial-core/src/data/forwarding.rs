@@ -8,19 +8,20 @@ use std::time::Duration;
 
 use jovial_proto::Rejection;
 use jovial_proto::data::{DataRequest, DataResponse, Mutation};
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{Error, GroupId, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::outbox::Outgoing;
 use super::requests::needs_floor;
 use super::{DataMessage, DataPlane, Forward};
 use crate::partition::TransactionId;
-use crate::routing::{REPLY_TIMEOUT, is_large_message};
+use crate::routing::{REPLY_TIMEOUT, TRANSFER_TIMEOUT, is_large_message};
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// After this long without a reply, a gateway with no replica of the partition looks for its leader.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(60);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(100);
 const MAX_POLL_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
@@ -31,22 +32,6 @@ struct Forwarded {
     sent_at: Monotonic,
     probe_at: Monotonic,
     deadline: Monotonic,
-    size: Size,
-}
-
-/// Only a request that may itself keep its link busy waits longer on a busy link. The client sends
-/// any other again, on a better path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Size {
-    Small,
-    /// A read, whose reply may be large. `has_detour` is as of when it was sent.
-    Unknown {
-        has_detour: bool,
-    },
-    /// `has_detour` is whether it was sent through one.
-    Large {
-        has_detour: bool,
-    },
 }
 
 #[derive(Debug)]
@@ -78,7 +63,25 @@ fn get_logged_attempt(request: &DataRequest) -> Option<TransactionId> {
     }
 }
 
+/// Returns whether the reply to `request` may be large.
+pub(super) fn has_large_reply(request: &DataRequest) -> bool {
+    matches!(
+        request,
+        DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::Describe { .. }
+    )
+}
+
 impl DataPlane {
+    /// Refuses a request that would add a large message to the backlog of the link to `node`.
+    pub(super) fn check_backlog(&self, node: NodeId) -> Result<(), Rejection> {
+        if !self.routes.is_backlogged(node) {
+            return Ok(());
+        }
+        let message =
+            format!("the link between two nodes is saturated: from={}, to={node}", self.node);
+        Err(Rejection::Failed(Error::overloaded(message, BACKLOG_RETRY_AFTER)))
+    }
+
     pub(super) fn forward_request(
         &mut self,
         now: Monotonic,
@@ -86,6 +89,10 @@ impl DataPlane {
         (partition, leader): (GroupId, NodeId),
         request: DataRequest,
     ) {
+        let is_large = is_large_message(&request);
+        if is_large && let Err(rejection) = self.check_backlog(leader) {
+            return self.outbox.reject(caller, rejection);
+        }
         let max_wait = match &request {
             DataRequest::Read(read) => read.max_wait,
             DataRequest::AwaitReader { max_wait, .. } => *max_wait,
@@ -96,27 +103,21 @@ impl DataPlane {
             _ => Duration::ZERO,
         };
         let probe_at = now + MIN_PROBE_DELAY + self.link.timeline().get_round_trip() * 2;
-        let deadline = now + max_wait.min(MAX_POLL_WAIT) + REPLY_TIMEOUT;
+        let timeout = self.queue.get_request_deadline(caller).saturating_sub(now);
+        let mut deadline = now + max_wait.min(MAX_POLL_WAIT) + REPLY_TIMEOUT;
+        if is_large || has_large_reply(&request) {
+            // It may be waiting for a link, where a resend would only queue behind it.
+            deadline = deadline.max(now + timeout.min(TRANSFER_TIMEOUT));
+        }
         let request_id = self.forwarded.last_request_id.wrapping_add(1);
         self.forwarded.last_request_id = request_id;
-        let size = match &request {
-            _ if is_large_message(&request) => {
-                Size::Large { has_detour: self.routes.has_detour_for_large_messages(leader) }
-            }
-            DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::Describe { .. } => {
-                Size::Unknown { has_detour: self.routes.has_detour(leader) }
-            }
-            _ => Size::Small,
-        };
-        let forwarded =
-            Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline, size };
+        let forwarded = Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline };
         self.forwarded.pending.insert(request_id, forwarded);
         if let Some(id) = get_logged_attempt(&request) {
             self.watch_attempt(now, (partition, leader), id, request_id);
         }
         let batch = needs_floor(&request).then(|| self.link.timeline_mut().witness_request(leader));
         let is_deferred = self.deferral.deferred_callers.remove(&caller);
-        let timeout = self.queue.get_request_deadline(caller).saturating_sub(now);
         let (connection, timeout_ms) =
             (caller.connection, timeout.as_millis().try_into().unwrap_or(u32::MAX));
         let forward = Forward { connection, request_id, batch, is_deferred, timeout_ms, request };
@@ -169,16 +170,8 @@ impl DataPlane {
 
     /// Answers the requests that were forwarded to `leader`, so that their clients send them again.
     pub(super) fn abandon_forwarded_requests(&mut self, leader: NodeId) {
-        // The loss is then that of a detour, which does not affect large requests on the direct link.
-        let is_busy =
-            self.replicas.get_timeout_factor(leader) > 1 && !self.routes.is_suspected(leader);
-        if !is_busy {
-            self.router.record_loss(leader);
-        }
-        let is_lost = |it: &Forwarded| {
-            it.leader == leader && !(is_busy && it.size == Size::Large { has_detour: false })
-        };
-        for (_, request) in self.forwarded.pending.extract_if(|_, it| is_lost(it)) {
+        self.coordinator.record_loss(leader, None);
+        for (_, request) in self.forwarded.pending.extract_if(|_, it| it.leader == leader) {
             self.outbox.reject(request.caller, Rejection::Unknown);
         }
     }
@@ -194,16 +187,7 @@ impl DataPlane {
             // A leader that hands over still answers, and its answers are definite.
             let is_abandoned = leader != Some(request.leader)
                 && (now >= request.probe_at || !self.is_reachable(request.leader));
-            let factor = match request.size {
-                Size::Small => 1,
-                Size::Unknown { has_detour: false } if self.routes.has_detour(request.leader) => 1,
-                // Once large messages bypass the busy link, a resend is faster than one queued on it.
-                _ => self
-                    .replicas
-                    .get_timeout_factor(self.routes.get_large_message_hop(request.leader)),
-            };
-            let extension = REPLY_TIMEOUT * (factor - 1);
-            if is_abandoned || now >= request.deadline + extension {
+            if is_abandoned || now >= request.deadline {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;
             }

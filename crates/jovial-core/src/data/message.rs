@@ -99,6 +99,8 @@ pub enum PartitionRequest {
     },
     /// Has no response.
     Settle(TransactionId),
+    /// The coordinator is alive, and waits for a large part to arrive. Has no response.
+    Postpone(TransactionId),
     /// Goes to every replica. Only the leader responds.
     FindLeader,
     Pull(Box<Pull>),

@@ -137,7 +137,7 @@ impl DataPlane {
             votes: VoteTable::default(),
             mirror: Mirror::new(config.node, config.seed),
             router: Router::default(),
-            routes: Routes::new(config.node, PlaneKind::Data, now.monotonic),
+            routes: Routes::new(config, PlaneKind::Data, now.monotonic),
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
             exports: Exports::default(),
@@ -249,11 +249,11 @@ impl DataPlane {
                 let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
                 replica.leader = Some(Leader::new(now.monotonic, group, term, &replica.state));
                 self.next_report_at = now.monotonic;
+                self.coordinator.record_loss(self.node, Some(group));
                 self.coordinator.handle_leader_found(
                     now.monotonic,
                     group,
-                    true,
-                    false,
+                    self.node,
                     &mut self.coordinator_actions,
                 );
             }
@@ -331,11 +331,17 @@ impl DataPlane {
 
     fn check_timeouts(&mut self, now: Now) {
         while let Some(waiter) = self.floor_queue.pop_expired(now.monotonic) {
-            // A coordinator asks again by itself.
-            if let Waiter::Request(caller, _) = waiter {
-                let reason =
-                    "the node cannot reach a majority of the timeline's replicas".to_owned();
-                self.outbox.reject(caller, Rejection::NotReady { reason });
+            match waiter {
+                Waiter::Request(caller, _) => {
+                    let reason =
+                        "the node cannot reach a majority of the timeline's replicas".to_owned();
+                    self.outbox.reject(caller, Rejection::NotReady { reason });
+                }
+                // This makes its coordinator ask again.
+                Waiter::Prepare(from, share) => {
+                    let response = PartitionResponse::NotLeader;
+                    self.outbox.send(Outgoing::respond(from, share.part.partition, response))
+                }
             }
         }
         self.check_forwarded_requests(now.monotonic);
@@ -350,8 +356,7 @@ impl DataPlane {
         self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);
         self.recover_transactions(now);
-        let is_link_busy = self.replicas.has_busy_link();
-        self.coordinator.check_timeouts(now.monotonic, is_link_busy, &mut self.coordinator_actions);
+        self.coordinator.check_timeouts(now.monotonic, &mut self.coordinator_actions);
         self.next_check_at = now.monotonic + IDLE_CHECK_INTERVAL;
     }
 
@@ -399,7 +404,7 @@ impl DataPlane {
 
 impl Plane for DataPlane {
     fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
-        let Some(input) = self.routes.filter_input(input) else { return };
+        let Some(input) = self.routes.filter_input(now.monotonic, input) else { return };
         match input {
             Input::Peer { from, message } => match message {
                 PeerMessage::Replica(message) => self.replicas.handle_message(from, message),
@@ -416,7 +421,6 @@ impl Plane for DataPlane {
                 self.replicas.handle_disconnect(node);
                 (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
             }
-            Input::PeerLinkBusy { node, .. } => self.replicas.handle_busy_link(node),
             Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::ClientDisconnected { connection } => {
                 self.cancel_reservations((None, connection));
@@ -449,10 +453,11 @@ impl Plane for DataPlane {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
-        for node in self.routes.poll(now.monotonic, self.link.topology()) {
+        let get_leader = |group| self.replicas.get_leader(group);
+        for node in self.routes.poll(now.monotonic, self.link.topology(), get_leader) {
             self.abandon_forwarded_requests(node);
         }
-        self.routes.report_stalled_links(&mut self.replicas);
+        self.replicas.record_congestion(self.routes.take_congested_appends());
         self.send_grants(now.monotonic);
         self.send_overdue_requests(now);
         let mut replica_deadline = self.poll_replicas(now, outputs);

@@ -103,6 +103,7 @@ impl DataPlane {
                 self.release_tables(id, transaction, decision);
             }
             PartitionRequest::Settle(id) => proposals.submit_lazily(Command::Settle(id)),
+            PartitionRequest::Postpone(id) => leader.recovery.postpone_recovery(now.monotonic, id),
             PartitionRequest::FindLeader => self.outbox.send(Outgoing::respond(
                 from,
                 id,
@@ -146,20 +147,17 @@ impl DataPlane {
             }
             PartitionResponse::IsLeader { term } => {
                 let local_hint = self.replicas.get_leader(partition);
-                if let Some(has_lost_requests) =
+                if let Some(is_new_term) =
                     self.router.handle_is_leader(partition, (term, from), local_hint)
                 {
-                    let has_detour = self.routes.has_detour_for_large_messages(from);
-                    self.coordinator.handle_leader_found(
-                        now,
-                        partition,
-                        has_lost_requests,
-                        has_detour,
-                        actions,
-                    );
+                    if is_new_term {
+                        self.coordinator.record_loss(from, Some(partition));
+                    }
+                    self.coordinator.handle_leader_found(now, partition, from, actions);
                 }
             }
             PartitionResponse::NotLeader => {
+                self.coordinator.record_loss(from, Some(partition));
                 self.router.handle_not_leader(partition, None, self.replicas.get_leader(partition));
                 self.probe_partition(now, partition);
             }
@@ -230,13 +228,11 @@ impl DataPlane {
 
     /// Starts a coordinator for each transaction whose own coordinator has been silent too long.
     pub(super) fn recover_transactions(&mut self, now: Now) {
-        let is_link_busy = self.replicas.has_busy_link();
         for replica in self.partitions.values_mut() {
             if let Some(leader) = &mut replica.leader {
                 leader.recovery.start_overdue(
                     now.monotonic,
                     &replica.state,
-                    is_link_busy,
                     &mut self.coordinator,
                     &mut self.coordinator_actions,
                 );
@@ -283,6 +279,7 @@ impl DataPlane {
                     }
                     // With no leader to send to, this node's own refusal starts a probe.
                     let to = self.find_leader_node(partition).unwrap_or(self.node);
+                    self.coordinator.record_recipient(partition, &request, to);
                     if let PartitionRequest::Prepare { batch, transaction } = &mut request
                         && to != self.node
                     {

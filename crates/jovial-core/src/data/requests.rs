@@ -9,6 +9,7 @@ use jovial_types::{Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::credits::build_deadline_rejection;
 use super::floor_queue::Waiter;
+use super::forwarding::has_large_reply;
 use super::leader::{DescriptionQuery, Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
 use super::validation::validate_share;
@@ -241,7 +242,10 @@ impl DataPlane {
             }
             request => validate_request(request),
         };
-        let result = result.map_err(Rejection::Failed);
+        let mut result = result.map_err(Rejection::Failed);
+        if has_large_reply(&request) {
+            result = result.and_then(|()| self.check_backlog(gateway));
+        }
         if let Err(rejection) =
             result.and_then(|()| self.admit_request(now, (caller, deadline), batch, request))
         {

@@ -18,8 +18,6 @@ struct Route {
     leader: Option<(u64, NodeId)>,
     /// The leader that the local replica followed when `leader` was set.
     local_hint: Option<NodeId>,
-    /// A node has said that it does not lead, so it dropped the requests that it was sent, or its link has failed.
-    has_lost_requests: bool,
     last_probe_at: Option<Monotonic>,
     last_wide_probe_at: Monotonic,
     unanswered_since: Option<Monotonic>,
@@ -64,13 +62,6 @@ impl Router {
         is_due
     }
 
-    /// Records that requests to `node` may be lost.
-    pub fn record_loss(&mut self, node: NodeId) {
-        for route in self.routes.values_mut() {
-            route.has_lost_requests |= route.leader.is_some_and(|(_, leader)| leader == node);
-        }
-    }
-
     /// `hint` is the leader that the refusing node names.
     pub fn handle_not_leader(
         &mut self,
@@ -79,13 +70,13 @@ impl Router {
         local_hint: Option<NodeId>,
     ) {
         let route = self.routes.entry(partition).or_default();
-        route.has_lost_requests = true;
         if let Some(node) = hint {
             (route.leader, route.local_hint) = (Some((0, node)), local_hint);
         }
     }
 
-    /// Returns `None` for a deposed leader, or else whether outstanding requests are lost.
+    /// Returns `None` for a deposed leader, or else whether `node` has led an earlier term, whose
+    /// requests are lost.
     pub fn handle_is_leader(
         &mut self,
         partition: GroupId,
@@ -98,41 +89,10 @@ impl Router {
             return None;
         }
         (route.unanswered_since, route.local_hint) = (None, local_hint);
-        let is_new_leader = route.leader.replace((term, node)) != Some((term, node));
-        Some(std::mem::take(&mut route.has_lost_requests) || is_new_leader)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use jovial_types::{LeaseId, Timestamp};
-
-    use super::*;
-    use crate::partition::TransactionId;
-    use crate::transaction::Coordinator;
-
-    /// Shows an open bug: journal/bugs/resends-saturate-links.md.
-    #[test]
-    #[should_panic(expected = "a request that followed the loss was repeated")]
-    fn repeat_no_request_that_follows_loss() {
-        let (mut router, mut coordinator) = (Router::default(), Coordinator::default());
-        let (now, partition, leader) = (Monotonic::ZERO, GroupId(2), NodeId(1));
-        router.handle_is_leader(partition, (1, leader), None);
-        router.record_loss(leader);
-        let id = TransactionId { lease: LeaseId(1), sequence: 1, digest: 0 };
-        coordinator.start_settlement(now, id, Timestamp(1), &[partition], &mut Vec::new());
-        let has_lost_requests = router.handle_is_leader(partition, (1, leader), None).unwrap();
-        let mut actions = Vec::new();
-        coordinator.handle_leader_found(now, partition, has_lost_requests, false, &mut actions);
-        assert!(actions.is_empty(), "a request that followed the loss was repeated");
-    }
-
-    #[test]
-    fn report_lost_requests_once_after_loss_on_link_to_leader() {
-        let mut router = Router::default();
-        for (lost_node, expected) in [(2, true), (2, false), (1, true), (2, false)] {
-            router.record_loss(NodeId(lost_node));
-            assert_eq!(router.handle_is_leader(GroupId(2), (1, NodeId(1)), None), Some(expected));
-        }
+        let previous = route.leader.replace((term, node));
+        Some(
+            previous
+                .is_some_and(|(earlier, leader)| leader == node && ![0, term].contains(&earlier)),
+        )
     }
 }

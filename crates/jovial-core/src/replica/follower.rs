@@ -1,8 +1,5 @@
 //! The follower's role: what a replica does with its leader's messages.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use jovial_types::NodeId;
 
 use super::durable::{Position, Trust};
@@ -20,8 +17,6 @@ pub struct Follower {
     notice: Notice,
     /// A pre-vote that came after the leader's last message. It is answered if the leader is suspected.
     pub deferred_pre_vote: Option<(Origin, VoteRequest)>,
-    /// The voters that have sent `SlowLeader`, this one included, and when they last did.
-    pub slow_leader_reports: BTreeMap<NodeId, Duration>,
 }
 
 impl Follower {

@@ -183,10 +183,7 @@ impl Replica {
             Body::Resign if origin.term == raft.core.term => {
                 raft.suspect_leader(origin.node, node_state)
             }
-            Body::SlowLeader if origin.term == raft.core.term => {
-                raft.record_slow_leader(origin.node, node_state)
-            }
-            Body::Resign | Body::SlowLeader => {}
+            Body::Resign => {}
             Body::CheckMembership { sender } => self.handle_check_membership(origin.node, sender),
             Body::NotMember { recipient, applied } => self.handle_not_member(recipient, applied),
             Body::RequestSnapshot { truncated } => {
@@ -280,16 +277,6 @@ impl Replica {
     pub fn suspect_leader(&mut self, node: NodeId, node_state: &NodeState) {
         if self.is_running() {
             self.raft.suspect_leader(node, node_state);
-        }
-    }
-
-    pub fn report_slow_leader(
-        &mut self,
-        is_faster: impl FnMut(NodeId) -> bool,
-        node_state: &NodeState,
-    ) {
-        if self.is_running() {
-            self.raft.report_slow_leader(is_faster, node_state);
         }
     }
 

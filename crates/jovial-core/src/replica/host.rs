@@ -16,15 +16,13 @@ use super::interface::{
 };
 use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
+use super::raft::Role;
 use super::raft_core::WriteProgress;
 use super::retention::limit_log_memory;
 use super::sync_queue::SyncQueue;
 use super::timing::{CONTROL_KEEPALIVE_INTERVAL, DATA_KEEPALIVE_INTERVAL, TICK};
 use crate::storage::{DiskLevel, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
-
-/// The entry data at which the messages for one peer are split. One entry may exceed it.
-const MAX_MESSAGE_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// The replicas, and those among them that have work for the next poll.
 #[derive(Default)]
@@ -74,8 +72,6 @@ pub struct ReplicaHost {
     destroying: BTreeSet<GroupId>,
     sync_queue: SyncQueue,
     outgoing: BTreeMap<NodeId, Vec<GroupMessage>>,
-    /// The messages that may take a detour.
-    relayable: BTreeMap<NodeId, Vec<GroupMessage>>,
     /// Commands for groups that have no replica.
     storage_commands: Vec<(GroupId, StorageCommand)>,
     next_tick: Monotonic,
@@ -113,7 +109,6 @@ impl ReplicaHost {
             destroying: BTreeSet::new(),
             sync_queue: SyncQueue::default(),
             outgoing: BTreeMap::new(),
-            relayable: BTreeMap::new(),
             storage_commands: Vec::new(),
             next_tick: now + TICK,
             next_campaign: Duration::MAX,
@@ -223,7 +218,7 @@ impl ReplicaHost {
         if from == self.node_state.node || from == NodeId::default() {
             return;
         }
-        if !message.is_relayable {
+        if !message.is_split {
             self.node_state.record_message(from, &message);
         }
         for message in message.messages {
@@ -313,31 +308,15 @@ impl ReplicaHost {
         }
     }
 
-    /// Extends the timeouts for `node`, whose messages wait behind a large one.
-    pub fn handle_busy_link(&mut self, node: NodeId) {
-        self.node_state.record_busy_link(node);
-    }
-
-    /// Is called repeatedly while the messages to or from `node` are delayed for too long. `is_faster` tells
-    /// whether the link to another node has much more bandwidth.
-    pub fn handle_stalled_link(&mut self, node: NodeId, mut is_faster: impl FnMut(NodeId) -> bool) {
-        for replica in self.replicas.activate_all() {
-            if replica.raft.get_leader() == Some(node) {
-                replica.report_slow_leader(&mut is_faster, &self.node_state);
-            } else if let Some(notice) = replica.raft.build_term_notice(node) {
-                queue_message(&mut self.relayable, node, notice);
+    /// Is called repeatedly with each group and follower whose appends wait long for their link.
+    pub fn record_congestion(&mut self, congested_appends: Vec<(GroupId, NodeId)>) {
+        for (group, follower) in congested_appends {
+            if let Some(Role::Leader(leader)) =
+                self.replicas.by_group.get_mut(&group).map(|replica| &mut replica.raft.role)
+            {
+                leader.record_congestion(follower);
             }
         }
-    }
-
-    /// Returns the factor by which the timeouts for the messages of `node` are longer than usual.
-    pub fn get_timeout_factor(&self, node: NodeId) -> u32 {
-        self.node_state.get_timeout_factor(node)
-    }
-
-    /// Returns whether a large message delays the others on any link of this node.
-    pub fn has_busy_link(&self) -> bool {
-        self.node_state.has_busy_link()
     }
 
     fn suspect_node(&mut self, node: NodeId) {
@@ -603,26 +582,7 @@ impl ReplicaHost {
     }
 
     fn send_outgoing(&mut self, outputs: &mut Vec<Output>) {
-        while let Some((to, messages)) = self.relayable.pop_first() {
-            let message = ReplicaMessage {
-                is_relayable: true,
-                ..self.node_state.create_message(to, messages)
-            };
-            outputs.push(Output::Send {
-                to,
-                plane: self.plane,
-                message: PeerMessage::Replica(message),
-            });
-        }
-        while let Some((to, mut messages)) = self.outgoing.pop_first() {
-            let mut payload_bytes = 0;
-            let last_offset = messages.iter().position(|message| {
-                payload_bytes += message.body.get_payload_bytes();
-                payload_bytes >= MAX_MESSAGE_PAYLOAD_BYTES
-            });
-            if let Some(offset) = last_offset.filter(|offset| offset + 1 < messages.len()) {
-                self.outgoing.insert(to, messages.split_off(offset + 1));
-            }
+        while let Some((to, messages)) = self.outgoing.pop_first() {
             let message = PeerMessage::Replica(self.node_state.create_message(to, messages));
             outputs.push(Output::Send { to, plane: self.plane, message });
         }

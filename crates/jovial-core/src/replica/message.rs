@@ -9,11 +9,23 @@ use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
 use super::membership::Membership;
 use crate::storage::DiskLevel;
 
+/// About what the encoding adds to the data of entries.
+const APPEND_OVERHEAD_BYTES: usize = 40;
+const ENTRY_OVERHEAD_BYTES: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// The node's log does not sync promptly, or it is unfit or shutting down.
+    Unhealthy,
+    /// It is healthy, and has lately given up a leadership, or would have, because its links were congested.
+    NarrowLinks,
+    Healthy,
+}
+
 /// What one host has to tell another after a poll. Without group messages, it is a keepalive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaMessage {
-    /// The sender's log syncs promptly, and the sender is not shutting down.
-    pub(super) is_healthy: bool,
+    pub(super) health: Health,
     pub(super) disk_level: DiskLevel,
     /// The sender does not find the recipient silent. Reveals a one-way partition.
     pub(super) hears_recipient: bool,
@@ -21,14 +33,44 @@ pub struct ReplicaMessage {
     pub(super) sent_micros: u64,
     /// The recipient's latest `sent_micros`, plus the time since the sender received it.
     pub(super) echo_micros: Option<u64>,
-    /// It may take a detour, so it says nothing about the link.
-    pub(super) is_relayable: bool,
+    /// It has one append, and may have waited in a queue. So the fields above say nothing.
+    pub(super) is_split: bool,
     pub(super) messages: Vec<GroupMessage>,
 }
 
 impl ReplicaMessage {
-    pub fn is_relayable(&self) -> bool {
-        self.is_relayable
+    pub fn is_split(&self) -> bool {
+        self.is_split
+    }
+
+    fn iter_appends(&self) -> impl Iterator<Item = (GroupId, &Append)> {
+        self.messages.iter().filter_map(|message| match &message.body {
+            Body::Append(append) => Some((message.group, append)),
+            _ => None,
+        })
+    }
+
+    /// Returns the group of the first append, and the approximate size of all, if there is one.
+    pub fn measure_appends(&self) -> Option<(GroupId, usize)> {
+        let measure_entry = |entry: &Entry| ENTRY_OVERHEAD_BYTES + entry.data.len();
+        let sizes = self.iter_appends().map(|(group, append)| {
+            (group, APPEND_OVERHEAD_BYTES + append.entries.iter().map(measure_entry).sum::<usize>())
+        });
+        sizes.reduce(|(group, total), (_, byte_count)| (group, total + byte_count))
+    }
+
+    /// Returns whether its entries are all committed, so that only a lagging follower needs them.
+    pub fn is_catch_up(&self) -> bool {
+        let is_committed =
+            |it: &Append| it.entries.last().is_some_and(|last| last.index <= it.notice.commit);
+        self.iter_appends().all(|(_, append)| is_committed(append))
+    }
+
+    /// Removes the appends, and returns a message for each. What remains may overtake them.
+    pub fn split_appends(&mut self) -> Vec<Self> {
+        let header = Self { is_split: true, messages: Vec::new(), ..*self };
+        let appends = self.messages.extract_if(.., |it| matches!(it.body, Body::Append(_)));
+        appends.map(|append| Self { messages: vec![append], ..header }).collect()
     }
 }
 
@@ -154,9 +196,6 @@ pub enum Body {
     },
     /// The sender is preparing or sending the requested snapshot.
     SnapshotPending,
-    /// The link of the sender, a trusted follower, to the leader has stalled, and its link to the
-    /// recipient is much faster.
-    SlowLeader,
     /// A corrupt replica that has found no intact peer asks for a damaged copy of its own `checkpoint`.
     RequestDamagedCopy {
         checkpoint: Position,
@@ -181,11 +220,7 @@ impl GroupMessage {
             Body::Heartbeat(heartbeat) => heartbeat
                 .rejoin_index
                 .is_none_or(|index| is_past(Position { term: self.term, index })),
-            Body::Notice(_)
-            | Body::HeartbeatResponse(_)
-            | Body::TimeoutNow
-            | Body::Resign
-            | Body::SlowLeader => true,
+            Body::Notice(_) | Body::HeartbeatResponse(_) | Body::TimeoutNow | Body::Resign => true,
         };
         is_body_valid && self.term <= MAX_TERM_OR_INDEX
     }
@@ -209,14 +244,6 @@ impl Body {
             Self::VoteRequest(request) => request.last.index > 1,
             Self::VoteResponse(response) => response.commit.index > 1,
             _ => false,
-        }
-    }
-
-    /// Returns the size of the entries' data.
-    pub fn get_payload_bytes(&self) -> usize {
-        match self {
-            Self::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
-            _ => 0,
         }
     }
 }

@@ -9,9 +9,9 @@ use jovial_types::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::message::{GroupMessage, Incarnation, ReplicaMessage};
+use super::message::{GroupMessage, Health, Incarnation, ReplicaMessage};
 use super::timing::{
-    BUSY_LINK_FACTOR, HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS,
+    HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS, NARROW_LINKS_TICKS,
     STABLE_TICKS,
 };
 use crate::Monotonic;
@@ -33,8 +33,7 @@ struct Peer {
     healthy_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
-    /// The ticks for which a large message still counts as delaying the others on the link.
-    busy_ticks: u32,
+    has_narrow_links: bool,
     /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
     arrival: Option<(u64, Option<u64>)>,
     /// Its clock when it sent its latest message, minus this node's clock at the arrival.
@@ -51,7 +50,6 @@ impl Peer {
 
     fn record_clocks(&mut self, now_micros: u64, sent_micros: u64, echo_micros: Option<u64>) {
         self.clock_offset_micros = Some(sent_micros.wrapping_sub(now_micros));
-        let echo_micros = echo_micros.filter(|_| self.busy_ticks == 0);
         if let Some(sample) = echo_micros.and_then(|echo| now_micros.checked_sub(echo)) {
             let sample = Duration::from_micros(sample);
             // The messages that queued up during a pause must not distort the average.
@@ -77,6 +75,8 @@ pub struct NodeState {
     pub adds_rows: fn(&Bytes) -> bool,
     /// Leadership transfers that may still start in this tick, which spreads their elections out.
     pub transfer_budget: u32,
+    /// The ticks for which this node still counts as having narrow links.
+    narrow_links_ticks: u32,
     /// The time of the latest poll.
     now: Monotonic,
     /// The clock of suspicions and elections. A node that was itself starved suspects nobody.
@@ -101,6 +101,7 @@ impl NodeState {
             disk_level: DiskLevel::Normal,
             adds_rows: |_| false,
             transfer_budget: 0,
+            narrow_links_ticks: 0,
             now,
             clock: RunningClock::new(keepalive_interval * 3 / 2, now),
             keepalive_interval,
@@ -123,7 +124,7 @@ impl NodeState {
             disk_level: DiskLevel::Normal,
             healthy_ticks: 0,
             lagging_ticks: 0,
-            busy_ticks: 0,
+            has_narrow_links: false,
             arrival: None,
             clock_offset_micros: None,
             round_trip: None,
@@ -186,27 +187,15 @@ impl NodeState {
         round_trips.get(voters.len() / 2).copied()
     }
 
-    /// Records that a part of a large message has just crossed the link to `node`, in either direction.
-    pub fn record_busy_link(&mut self, node: NodeId) {
-        let now = self.clock.running_time();
-        let peer = self.get_or_add_peer(node);
-        peer.busy_ticks = MAX_TIMEOUT_TICKS;
-        peer.detector.restart_silence(now);
+    /// Records that a group which this node leads has no quorum without congested links.
+    pub fn record_narrow_links(&mut self) {
+        self.narrow_links_ticks = NARROW_LINKS_TICKS;
     }
 
-    /// Returns the factor by which the timeouts for the messages of `node` are longer than usual.
-    pub fn get_timeout_factor(&self, node: NodeId) -> u32 {
-        let is_busy = self.peers.get(&node).is_some_and(|peer| peer.busy_ticks > 0);
-        if is_busy { BUSY_LINK_FACTOR } else { 1 }
-    }
-
-    pub fn has_busy_link(&self) -> bool {
-        self.peers.values().any(|peer| peer.busy_ticks > 0)
-    }
-
-    /// Returns whether this tick counts toward a timeout for the messages of `node`.
-    pub fn is_timeout_tick(&self, node: NodeId) -> bool {
-        self.tick_count.is_multiple_of(self.get_timeout_factor(node).into())
+    /// Returns whether `node`, which may be this one, has recorded that lately.
+    pub fn has_narrow_links(&self, node: NodeId) -> bool {
+        let is_own = node == self.node && self.narrow_links_ticks > 0;
+        is_own || self.peers.get(&node).is_some_and(|peer| peer.has_narrow_links)
     }
 
     /// Records, once in each tick, that `node` lags in a group that this node leads.
@@ -225,8 +214,9 @@ impl NodeState {
     pub fn record_message(&mut self, from: NodeId, message: &ReplicaMessage) {
         let now = self.clock.running_time();
         let peer = self.get_or_add_peer(from);
-        (peer.is_silent, peer.is_healthy) = (false, message.is_healthy);
-        peer.disk_level = message.disk_level;
+        (peer.is_silent, peer.is_healthy) = (false, message.health != Health::Unhealthy);
+        (peer.disk_level, peer.has_narrow_links) =
+            (message.disk_level, message.health == Health::NarrowLinks);
         peer.arrival = Some((message.sent_micros, message.echo_micros));
         if message.hears_recipient {
             (peer.is_cut_off, peer.unheard_since) = (false, None);
@@ -297,14 +287,19 @@ impl NodeState {
     }
 
     pub fn create_message(&mut self, to: NodeId, messages: Vec<GroupMessage>) -> ReplicaMessage {
-        let (is_healthy, sent_micros) = (self.is_healthy(), self.now.as_micros() as u64);
+        let health = match (self.is_healthy(), self.has_narrow_links(self.node)) {
+            (false, _) => Health::Unhealthy,
+            (true, true) => Health::NarrowLinks,
+            (true, false) => Health::Healthy,
+        };
+        let sent_micros = self.now.as_micros() as u64;
         let mut message = ReplicaMessage {
-            is_healthy,
+            health,
             disk_level: self.disk_level,
             hears_recipient: true,
             sent_micros,
             echo_micros: None,
-            is_relayable: false,
+            is_split: false,
             messages,
         };
         if let Some(peer) = self.peers.get_mut(&to) {
@@ -334,14 +329,14 @@ impl NodeState {
         self.tick_count += 1;
         self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;
+        self.narrow_links_ticks = self.narrow_links_ticks.saturating_sub(1);
         let now = self.clock.running_time();
         // No keepalive would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
             peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
-            peer.busy_ticks = peer.busy_ticks.saturating_sub(1);
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
-            peer.is_shared || peer.busy_ticks > 0 || !peer.detector.is_suspected(now)
+            peer.is_shared || !peer.detector.is_suspected(now)
         });
     }
 }

@@ -61,7 +61,6 @@ fn choose_successor(
         return Some(successor);
     }
     let is_leaving = !target.voters.contains(&core.node);
-    // The round trip that a voter reports omits the delay on its busy links.
     let is_distant = |node: &NodeId| {
         is_much_longer(node_state.get_round_trip(*node), core.quorum_round_trip, SLOW_LEADER_MARGIN)
     };
@@ -73,6 +72,7 @@ fn choose_successor(
                     && has_space(node)
                     && !node_state.is_peer_lagging(*node)
                     && !is_distant(node)
+                    && !node_state.has_narrow_links(*node)
                     && leader.return_delay_ticks == 0
                     && !leader.is_slower(core, *node))
         })

@@ -22,7 +22,8 @@ const REPLICATION_WINDOW_BYTES: usize = 64 * MAX_APPEND_BYTES;
 #[derive(Debug, PartialEq, Eq)]
 enum Mode {
     /// The end of the matching entries is unknown, so one append at a time searches for it.
-    Probe { is_paused: bool },
+    /// A repeated one has no entries, since the first may only be waiting for its link.
+    Probe { is_paused: bool, is_repeated: bool },
     /// Appends are pipelined. Holds the last index and size of each unacknowledged one, and their total.
     Replicate { in_flight: VecDeque<(u64, usize)>, in_flight_bytes: usize },
     /// A snapshot of at least entry `index` is on its way. Once its transfer has ended, probing
@@ -49,6 +50,8 @@ pub struct Progress {
     /// From its latest response in this term.
     pub identity: Option<Identity>,
     pub silent_ticks: u32,
+    /// Above 0 while its appends wait long for its link.
+    pub congested_ticks: u32,
     pub is_corrupt: bool,
     /// The other members are an intact quorum.
     pub is_optional: bool,
@@ -75,7 +78,7 @@ impl Progress {
         Self {
             matched: 0,
             next: last_index + 1,
-            mode: Mode::Probe { is_paused: false },
+            mode: Mode::Probe { is_paused: false, is_repeated: false },
             window_bytes: CATCH_UP_WINDOW_BYTES,
             catch_up_window_bytes: CATCH_UP_WINDOW_BYTES,
             needs_append: true,
@@ -84,6 +87,7 @@ impl Progress {
             needs_commit: false,
             identity: None,
             silent_ticks: 0,
+            congested_ticks: 0,
             is_corrupt: false,
             is_optional: false,
             is_spared: false,
@@ -145,6 +149,7 @@ impl Progress {
 
     pub fn is_window_full(&self) -> bool {
         self.withheld_index == Some(self.next)
+            || matches!(self.mode, Mode::Probe { is_repeated: true, .. })
             || matches!(self.mode, Mode::Replicate { in_flight_bytes, .. } if in_flight_bytes >= self.window_bytes)
     }
 
@@ -152,7 +157,7 @@ impl Progress {
     /// That append must be empty if the window is full.
     pub fn get_due_index(&self, last_index: u64) -> Option<u64> {
         let is_paused =
-            matches!(self.mode, Mode::Probe { is_paused: true } | Mode::Snapshot { .. });
+            matches!(self.mode, Mode::Probe { is_paused: true, .. } | Mode::Snapshot { .. });
         let has_entries = self.next <= last_index && !self.is_window_full();
         (!is_paused && (has_entries || self.needs_append)).then_some(self.next)
     }
@@ -161,7 +166,7 @@ impl Progress {
     pub fn record_append(&mut self, entry_count: u64, byte_count: usize, notice: Notice) {
         (self.needs_append, self.needs_commit, self.sent_notice) = (false, false, notice);
         match &mut self.mode {
-            Mode::Probe { is_paused } => *is_paused = entry_count > 0,
+            Mode::Probe { is_paused, .. } => *is_paused = entry_count > 0,
             Mode::Replicate { in_flight, in_flight_bytes } if entry_count > 0 => {
                 self.next += entry_count;
                 *in_flight_bytes += byte_count;
@@ -190,7 +195,9 @@ impl Progress {
     }
 
     pub fn record_acknowledgement(&mut self, index: u64) {
-        if index <= self.matched {
+        let answers_empty_probe =
+            matches!(self.mode, Mode::Probe { is_repeated: true, .. }) && index + 1 == self.next;
+        if index <= self.matched && !answers_empty_probe {
             return;
         }
         (self.matched, self.needs_probe) = (index, false);
@@ -230,7 +237,8 @@ impl Progress {
 
     fn probe_from(&mut self, index: u64) {
         self.next = index.max(self.matched + 1);
-        (self.mode, self.needs_append) = (Mode::Probe { is_paused: false }, true);
+        (self.mode, self.needs_append) =
+            (Mode::Probe { is_paused: false, is_repeated: false }, true);
     }
 
     /// Sets the window by the follower's lag. `is_prompt` says that it answered the previous heartbeat.
@@ -255,8 +263,8 @@ impl Progress {
         self.acknowledged_sequence = self.acknowledged_sequence.max(sequence);
         if std::mem::take(&mut self.needs_probe) && self.matched < last_index {
             self.needs_append = true;
-            if let Mode::Probe { is_paused } = &mut self.mode {
-                *is_paused = false;
+            if let Mode::Probe { is_paused, is_repeated } = &mut self.mode {
+                *is_repeated |= std::mem::take(is_paused);
             }
         }
     }
@@ -284,14 +292,15 @@ impl Progress {
         }
     }
 
-    pub fn tick(&mut self, commit: u64, is_timeout_tick: bool) {
+    pub fn tick(&mut self, commit: u64) {
         self.needs_commit = self.matched < commit;
-        self.silent_ticks = self.silent_ticks.saturating_add(is_timeout_tick.into());
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.congested_ticks = self.congested_ticks.saturating_sub(1);
         match &mut self.mode {
             &mut Mode::Snapshot { index, remaining_ticks: Some(0) } => {
                 // The probe waits for a heartbeat response, so a node that is down gets no transfer.
                 self.probe_from(index + 1);
-                self.mode = Mode::Probe { is_paused: true };
+                self.mode = Mode::Probe { is_paused: true, is_repeated: false };
             }
             Mode::Snapshot { remaining_ticks: Some(ticks), .. } => *ticks -= 1,
             _ => {}
@@ -318,6 +327,21 @@ mod tests {
         assert_eq!(progress.get_due_index(10), Some(9));
         progress.record_rejection(8, 6);
         assert_eq!(progress.get_due_index(10), Some(7));
+    }
+
+    #[test]
+    fn repeat_probe_without_entries_until_it_is_answered() {
+        let mut progress = Progress::new(0);
+        progress.record_append(1, 4 << 20, Notice::default());
+        for sequence in 1..=3 {
+            progress.prepare_heartbeat(1, true);
+            progress.record_heartbeat_response(sequence, 1);
+            assert!(progress.get_due_index(1) == Some(1) && progress.is_window_full());
+            progress.record_append(0, 0, Notice::default());
+            assert_eq!(progress.get_due_index(1), None);
+        }
+        progress.record_acknowledgement(0);
+        assert!(progress.get_due_index(1) == Some(1) && !progress.is_window_full());
     }
 
     #[test]

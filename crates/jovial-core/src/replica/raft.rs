@@ -12,8 +12,7 @@ use super::follower::Follower;
 use super::leader::{Leader, is_much_longer};
 use super::membership::Membership;
 use super::message::{
-    Append, AppendResponse, Body, GroupMessage, Heartbeat, Notice, Origin, VoteKind, VoteRequest,
-    VoteResponse,
+    Append, AppendResponse, Body, Heartbeat, Notice, Origin, VoteKind, VoteRequest, VoteResponse,
 };
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
@@ -196,69 +195,6 @@ impl Raft {
         }
     }
 
-    /// Is called while the link to the leader has stalled. Tells the voters whose links are much faster.
-    pub fn report_slow_leader(
-        &mut self,
-        mut is_faster: impl FnMut(NodeId) -> bool,
-        node_state: &NodeState,
-    ) {
-        let core = &self.core;
-        if !core.is_voter() || !core.is_trusted() || !self.is_fit_to_lead(node_state) {
-            return;
-        }
-        let mut voters = core.membership.voters.clone();
-        voters.retain(|node| {
-            *node != core.node && Some(*node) != self.get_leader() && is_faster(*node)
-        });
-        if !voters.is_empty() {
-            voters.into_iter().for_each(|node| self.core.send(node, Body::SlowLeader));
-            self.count_slow_leader_report(self.core.node, node_state);
-        }
-    }
-
-    /// Handles the `SlowLeader` of `reporter`, and supports it if the leader is distant. A link that
-    /// carries the detours around the stalled ones can be saturated for long before it stalls too.
-    pub fn record_slow_leader(&mut self, reporter: NodeId, node_state: &NodeState) {
-        self.count_slow_leader_report(reporter, node_state);
-        if let Role::Follower(follower) = &self.role
-            && !follower.slow_leader_reports.contains_key(&self.core.node)
-            && follower.leader.is_some_and(|leader| self.is_distant(leader, node_state))
-        {
-            let mut near_voters = self.core.membership.voters.clone();
-            near_voters.retain(|node| !self.is_distant(*node, node_state));
-            self.report_slow_leader(|node| near_voters.contains(&node), node_state);
-        }
-    }
-
-    /// Ends the term once this follower and others, which are a quorum, have better links to each
-    /// other than to the leader. The leader cannot decide that, since their messages wait on those links.
-    fn count_slow_leader_report(&mut self, reporter: NodeId, node_state: &NodeState) {
-        let Role::Follower(Follower { leader: Some(leader), slow_leader_reports: reports, .. }) =
-            &mut self.role
-        else {
-            return;
-        };
-        let now = node_state.clock.running_time();
-        reports.insert(reporter, now);
-        reports.retain(|_, reported_at| now < *reported_at + MAX_TIMEOUT);
-        let supporters = reports.keys().map(|node| (*node, Trust::Trusted));
-        if reports.contains_key(&self.core.node) && self.core.get_quorum().is_reached(supporters) {
-            tracing::info!(group = %self.core.group, %leader, "replacing a leader whose links have stalled");
-            self.become_follower(self.core.term + 1);
-            self.timer = ElectionTimer::new(Duration::ZERO);
-        }
-    }
-
-    /// Returns a message that makes `node` step down, if it has not answered this leader and so may
-    /// still lead an earlier term.
-    pub fn build_term_notice(&self, node: NodeId) -> Option<GroupMessage> {
-        let progress = self.as_leader()?.get_progress(node)?;
-        let RaftCore { group, term, identity, .. } = self.core;
-        let body =
-            Body::AppendResponse(AppendResponse { sender: identity, index: 0, conflict: None });
-        progress.identity.is_none().then_some(GroupMessage { group, term, body })
-    }
-
     fn is_fit_to_lead(&self, node_state: &NodeState) -> bool {
         node_state.is_healthy() && !self.core.is_corrupt()
     }
@@ -304,7 +240,9 @@ impl Raft {
         let rank = if is_staggered { self.get_campaign_rank(node_state) } else { 0 };
         // An unfit replica still campaigns in the end, since it may have the only complete log.
         let has_space = node_state.disk_level == DiskLevel::Normal;
-        let penalty = if self.is_fit_to_lead(node_state) && has_space {
+        let node = self.core.node;
+        let has_given_way = self.last_leader == Some(node) && node_state.has_narrow_links(node);
+        let penalty = if self.is_fit_to_lead(node_state) && has_space && !has_given_way {
             Duration::ZERO
         } else {
             2 * MAX_TIMEOUT
@@ -317,11 +255,7 @@ impl Raft {
         let now = node_state.clock.running_time();
         match self.get_leader() {
             Some(leader) if leader == self.core.node => return None,
-            Some(leader)
-                if now
-                    < *self.timer.started_at.get_or_insert(now)
-                        + self.timer.delay * node_state.get_timeout_factor(leader) =>
-            {
+            Some(_) if now < *self.timer.started_at.get_or_insert(now) + self.timer.delay => {
                 return None;
             }
             // Its node may be alive, but has not spoken for this group.
@@ -418,8 +352,6 @@ impl Raft {
             (_, VoteKind::Vote) => !self.core.membership.voters.contains(&origin.node),
             (Role::Follower(follower), VoteKind::PreVote) => {
                 follower.deferred_pre_vote = Some((origin, request));
-                // A voter that does not hear the leader cannot report it as slow.
-                self.count_slow_leader_report(origin.node, node_state);
                 true
             }
             (Role::Leader(leader), VoteKind::PreVote) => {

@@ -18,10 +18,15 @@ pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
 /// The longest that a replica with slow syncs waits for the result of its vote.
 pub const MAX_VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A leader whose round trip exceeds twice that of a quorum by this steps down, once the excess has
-/// been over half of it for `STABLE_TICKS`. It gets the leadership back within half of this margin.
+/// been over half of it for `STABLE_TICKS`. Half of it suffices once the round trip has risen for that long.
+/// The leader gets the leadership back within half of this margin.
 pub const SLOW_LEADER_MARGIN: Duration = Duration::from_millis(250);
-/// The timeouts of a group are this many times longer while a large message delays the others on a link.
-pub const BUSY_LINK_FACTOR: u32 = 20;
+/// A round trip is rising while it gains more than this within every two heartbeats.
+pub const MIN_ROUND_TRIP_RISE: Duration = Duration::from_millis(2);
+/// A node whose links were too narrow to lead gets no leadership back for this long, which is 30 s.
+pub const NARROW_LINKS_TICKS: u32 = 600;
+/// A report of congested appends lasts for this long. It is repeated with each ping of their link.
+pub const CONGESTION_TICKS: u32 = 3;
 /// The longest round trip, in heartbeats, at which a follower can count as caught up.
 pub const MAX_ROUND_TRIP_HEARTBEATS: usize = 10;
 /// The interval between the heartbeats of a group's leader.

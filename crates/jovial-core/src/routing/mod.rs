@@ -1,35 +1,43 @@
-//! Carries a plane's messages around links that fail or are slow.
+//! Carries a plane's messages over its links, by priority, and around links that fail or are slow.
+//!
+//! A link has at most about two round trips of data in flight, and keeps the rest in its queue. So a
+//! heartbeat or a short request overtakes any backlog. `send_queue` has the rules.
 //!
 //! Each link that is in use is pinged. While one is *suspected*, or much slower than a path through
-//! another node, messages for the node at its end take that path, a *detour*. Raft's messages take none:
-//! a follower that is cut off from its leader only falls behind.
-//!
-//! A link that has stalled behind large messages is compared with the others, so that the replicas can
-//! replace a leader with low bandwidth, and large messages can take a detour that has more.
+//! another node, messages for the node at its end take that path, a *detour*. Large requests and
+//! replies also avoid a *congested* link. Raft's messages always take the direct link: a follower that
+//! is cut off from its leader only falls behind.
 //!
 //! A message is never duplicated, and passes at most one other node.
 
-mod bandwidth;
+mod chunks;
+mod class;
+mod link;
 mod link_monitor;
+mod send_queue;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use jovial_link::RunningClock;
+use jovial_link::{MAX_SMALL_MESSAGE_BYTES, RunningClock};
 use jovial_proto::control::Topology;
-use jovial_types::NodeId;
+use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use self::bandwidth::{BandwidthProbe, Stall};
+use self::chunks::Chunk;
+pub(crate) use self::class::is_large_message;
+use self::class::{Channel, classify_message};
+use self::link::{CONGESTION_DELAY, Link};
 use self::link_monitor::{LinkMonitor, PING_INTERVAL};
-use crate::replica::ReplicaHost;
-use crate::{Input, LARGE_MESSAGE_BYTES, Monotonic, Output, PeerMessage, PlaneKind};
+use crate::replica::NodeConfig;
+use crate::{Input, Monotonic, Output, PeerMessage, PlaneKind};
 
-/// After this long, beyond the wait of a long poll, a forwarded request or its reply counts as lost.
+/// After this long, beyond the wait of a long poll, a short forwarded request or its reply counts as lost.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most that it is awaited if either may be large. Nobody waits for an older message, so a link's queue drops it.
+pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The nodes that each ping of a suspected link tries as its detour.
 const CANDIDATES_PER_PING: usize = 2;
 
@@ -39,24 +47,36 @@ pub enum RoutingMessage {
     /// Has the sender's running time in milliseconds, which its `Pong` returns by the same path.
     Ping(u64),
     Pong(u64),
-    /// The sender is receiving a large message from the recipient. Has the bytes since the last notice.
-    LinkBusy(usize),
-    /// Delays the next `Ping`, which thereby measures the link's bandwidth.
-    Padding(Bytes),
-    /// Takes a detour whose first hop is much faster than the direct link, which carries these bytes per second.
-    CheckBandwidth(u64),
-    /// Answers it by the same path, if the second hop is as fast.
-    ConfirmBandwidth,
+    Chunk(Chunk),
+    /// Asks for the credit of all earlier messages on the link.
+    Marker {
+        position: u64,
+        is_urgent: bool,
+    },
+    /// Answers the `Marker` with the same fields.
+    Credit {
+        position: u64,
+        is_urgent: bool,
+    },
+    /// The sender may have lost messages between the recipient and this node, which may be the sender.
+    Loss(NodeId),
 }
 
-pub(crate) fn is_large_message(message: &impl Serialize) -> bool {
-    postcard::experimental::serialized_size(message).is_ok_and(|it| it >= LARGE_MESSAGE_BYTES)
+impl RoutingMessage {
+    /// An envelope is not: a ping that takes a detour would be deferred twice in each direction.
+    pub(crate) fn is_deferrable(&self) -> bool {
+        match self {
+            Self::Ping(_) | Self::Pong(_) => true,
+            Self::Marker { is_urgent, .. } | Self::Credit { is_urgent, .. } => !is_urgent,
+            _ => false,
+        }
+    }
 }
 
 /// A message that passes through planes other than its sender and its recipient.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    origin: NodeId,
+    pub(crate) origin: NodeId,
     destination: NodeId,
     plane: PlaneKind,
     pub(crate) message: PeerMessage,
@@ -73,48 +93,39 @@ impl From<Envelope> for PeerMessage {
 pub(crate) struct Routes {
     node: NodeId,
     plane: PlaneKind,
-    links: BTreeMap<NodeId, LinkMonitor>,
+    seed: u64,
+    links: BTreeMap<NodeId, Link>,
     clock: RunningClock,
-    /// Messages whose next hop is chosen.
+    /// Messages that may leave, in order.
     outgoing: Vec<Output>,
     /// The nodes that this plane may have lost messages to or from.
     losses: Vec<NodeId>,
-    /// The links that had stalled at their latest ping.
-    stalls: Vec<(NodeId, Stall)>,
+    /// The groups and followers whose appends were congested at their link's latest ping.
+    congested_appends: Vec<(GroupId, NodeId)>,
 }
 
 impl Routes {
-    pub fn new(node: NodeId, plane: PlaneKind, now: Monotonic) -> Self {
+    pub fn new(config: &NodeConfig, plane: PlaneKind, now: Monotonic) -> Self {
         Self {
-            node,
+            node: config.node,
             plane,
+            seed: config.seed,
             links: BTreeMap::new(),
             clock: RunningClock::new(PING_INTERVAL, now),
             outgoing: Vec::new(),
             losses: Vec::new(),
-            stalls: Vec::new(),
+            congested_appends: Vec::new(),
         }
     }
 
     /// Returns whether the direct link to `node` fails.
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(LinkMonitor::is_suspected)
+        self.links.get(&node).is_some_and(|link| link.monitor.is_suspected())
     }
 
     /// Returns whether `node` answers through a detour.
     pub fn has_detour(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.get_detour().is_some())
-    }
-
-    /// Returns whether large messages for `node` take a detour too.
-    pub fn has_detour_for_large_messages(&self, node: NodeId) -> bool {
-        self.get_large_message_hop(node) != node
-    }
-
-    /// Returns the next hop of a large message for `node`.
-    pub fn get_large_message_hop(&self, node: NodeId) -> NodeId {
-        let link = self.links.get(&node).filter(|link| !link.is_detour_for_small_messages());
-        link.and_then(LinkMonitor::get_detour).unwrap_or(node)
+        self.links.get(&node).is_some_and(|link| link.monitor.get_detour().is_some())
     }
 
     /// Returns whether no path to `node` works.
@@ -122,14 +133,29 @@ impl Routes {
         self.is_suspected(node) && !self.has_detour(node)
     }
 
+    /// Returns whether the plane should refuse requests that would add much to the queue for `node`.
+    pub fn is_backlogged(&self, node: NodeId) -> bool {
+        let Some(link) = self.links.get(&node) else { return false };
+        let hop = link.monitor.get_detour().or(link.overflow_hop).unwrap_or(node);
+        self.links.get(&hop).is_some_and(Link::is_backlogged)
+    }
+
     /// Returns the input for the plane, if `input` has one. Losses are left to [`Self::poll`].
-    pub fn filter_input(&mut self, input: Input) -> Option<Input> {
+    pub fn filter_input(&mut self, now: Monotonic, input: Input) -> Option<Input> {
+        self.clock.advance(now);
+        self.handle_input(input)
+    }
+
+    fn handle_input(&mut self, input: Input) -> Option<Input> {
         match input {
             Input::Peer { from, message: PeerMessage::Routing(message) } => {
                 self.handle_message((from, from), message)
             }
-            // The dials of a suspected link with a detour keep failing, and lose nothing.
             Input::PeerMessagesLost { node } => {
+                if self.links.get_mut(&node).is_some_and(|link| link.queue.reset()) {
+                    self.send_through(node, node, RoutingMessage::Loss(self.node));
+                }
+                // The dials of a suspected link with a detour keep failing, and lose nothing.
                 let is_bypassed = self.is_suspected(node) && self.has_detour(node);
                 if !is_bypassed {
                     self.record_connection_loss(node);
@@ -138,16 +164,8 @@ impl Routes {
             }
             Input::PeerDisconnected { node } => {
                 let now = self.clock.running_time();
-                if self.get_link(node).suspect(now) {
+                if self.get_monitor(node).suspect(now) {
                     self.record_connection_loss(node);
-                }
-                Some(input)
-            }
-            Input::PeerLinkBusy { node, byte_count } => {
-                let now = self.clock.running_time();
-                self.get_link(node).record_busy_link(now, byte_count);
-                if let Some(byte_count) = self.get_link(node).begin_busy_notice(now, byte_count) {
-                    self.send_through(node, node, RoutingMessage::LinkBusy(byte_count));
                 }
                 Some(input)
             }
@@ -155,12 +173,17 @@ impl Routes {
         }
     }
 
-    /// Records a loss for `node`, and for each node whose messages pass through it.
+    /// Records a loss for `node`, and for each node whose messages pass through it. Tells the nodes
+    /// whose messages to `node` pass through this one.
     fn record_connection_loss(&mut self, node: NodeId) {
         let affected = self.links.iter().filter_map(|(peer, link)| {
-            link.list_intermediate_nodes().any(|via| via == node).then_some(*peer)
+            link.monitor.list_intermediate_nodes().any(|via| via == node).then_some(*peer)
         });
         self.losses.extend(affected.chain([node]));
+        let origins = self.links.get_mut(&node).map(|link| std::mem::take(&mut link.origins));
+        for origin in origins.unwrap_or_default().into_keys() {
+            self.send_through(origin, origin, RoutingMessage::Loss(node));
+        }
     }
 
     /// `via` is the last hop of `message`, which is `from` on a direct link.
@@ -172,28 +195,39 @@ impl Routes {
         let now = self.clock.running_time();
         match message {
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
+            RoutingMessage::Chunk(chunk) => {
+                let (plane, message) = self.get_link(from).0.reassembly.add_chunk(now, chunk)?;
+                if plane == self.plane {
+                    return self.handle_input(Input::Peer { from, message });
+                }
+                self.pass_to_other_plane(Envelope {
+                    origin: from,
+                    destination: self.node,
+                    plane,
+                    message,
+                });
+            }
+            RoutingMessage::Marker { position, is_urgent } => {
+                self.send_through(from, from, RoutingMessage::Credit { position, is_urgent })
+            }
+            RoutingMessage::Credit { position, .. } => {
+                let (link, outgoing) = self.get_link(from);
+                link.queue.handle_credit(now, position, outgoing);
+            }
+            RoutingMessage::Loss(node) => self.losses.push(node),
             RoutingMessage::Ping(sent_millis) => {
                 self.send_through(via, from, RoutingMessage::Pong(sent_millis))
             }
-            RoutingMessage::LinkBusy(byte_count) => {
-                self.get_link(from).record_busy_link(now, byte_count);
-                return Some(Input::PeerLinkBusy { node: from, byte_count });
-            }
-            RoutingMessage::Padding(_) => {}
-            RoutingMessage::CheckBandwidth(bytes_per_sec) => {
-                let stall =
-                    Stall { started_at: Duration::ZERO, bytes_per_sec: bytes_per_sec as f64 };
-                if self.compare_link(via, stall) {
-                    self.send_through(via, from, RoutingMessage::ConfirmBandwidth);
-                }
-            }
-            RoutingMessage::ConfirmBandwidth => self.get_link(from).confirm_detour_bandwidth(via),
             RoutingMessage::Pong(sent_millis) if via == from => {
-                self.get_link(from).record_pong(now, Duration::from_millis(sent_millis))
+                self.get_monitor(from).record_pong(now, Duration::from_millis(sent_millis))
             }
             RoutingMessage::Pong(sent_millis) => {
                 let was_unreachable = self.is_unreachable(from);
-                if self.get_link(from).record_detour(now, via, Duration::from_millis(sent_millis)) {
+                if self.get_monitor(from).record_detour(
+                    now,
+                    via,
+                    Duration::from_millis(sent_millis),
+                ) {
                     tracing::info!(peer = %from, %via, plane = ?self.plane, "routing around a link");
                     self.losses.extend(was_unreachable.then_some(from));
                 }
@@ -205,11 +239,10 @@ impl Routes {
     fn handle_envelope(&mut self, via: NodeId, envelope: Envelope) -> Option<Input> {
         let Envelope { origin, destination, plane, .. } = envelope;
         if destination != self.node {
-            let (to, plane, message) = match origin == self.node {
+            match origin == self.node {
                 true => self.route_message(destination, plane, envelope.message),
-                false => (destination, self.plane, envelope.into()),
-            };
-            self.outgoing.push(Output::Send { to, plane, message });
+                false => self.pass_to_destination(envelope),
+            }
             return None;
         }
         if let PeerMessage::Routing(message) = envelope.message {
@@ -217,94 +250,112 @@ impl Routes {
         }
         if via != self.node {
             let now = self.clock.running_time();
-            self.get_link(origin).record_peer_detour(now, via);
+            self.get_monitor(origin).record_peer_detour(now, via);
         }
         if plane != self.plane {
-            self.outgoing.push(Output::Send { to: self.node, plane, message: envelope.into() });
+            self.pass_to_other_plane(envelope);
             return None;
         }
         Some(Input::Peer { from: origin, message: envelope.message })
     }
 
-    fn get_link(&mut self, node: NodeId) -> &mut LinkMonitor {
-        self.links.entry(node).or_insert_with(|| LinkMonitor::new(self.clock.running_time()))
+    fn pass_to_other_plane(&mut self, envelope: Envelope) {
+        let (to, plane) = (self.node, envelope.plane);
+        self.outgoing.push(Output::Send { to, plane, message: envelope.into() });
+    }
+
+    /// Passes on another node's message. It cannot hold the origin back, so it reports what it drops.
+    fn pass_to_destination(&mut self, envelope: Envelope) {
+        let Envelope { origin, destination, .. } = envelope;
+        let (now, plane) = (self.clock.running_time(), self.plane);
+        let is_ping = matches!(envelope.message, PeerMessage::Routing(_));
+        let (link, outgoing) = self.get_link(destination);
+        if link.is_backlogged() && is_large_message(&envelope) {
+            return self.send_through(origin, origin, RoutingMessage::Loss(destination));
+        }
+        link.origins.extend((!is_ping).then_some((origin, now)));
+        let message = envelope.into();
+        let class = classify_message(&message);
+        link.queue.send_message(now, (plane, message), class, outgoing);
+    }
+
+    /// Returns the link to `node`, and where its messages go when they leave.
+    fn get_link(&mut self, node: NodeId) -> (&mut Link, &mut Vec<Output>) {
+        let create_link = || Link::new(self.clock.running_time(), node, self.plane, self.seed);
+        (self.links.entry(node).or_insert_with(create_link), &mut self.outgoing)
+    }
+
+    fn get_monitor(&mut self, node: NodeId) -> &mut LinkMonitor {
+        &mut self.get_link(node).0.monitor
     }
 
     /// Checks the links, and returns the nodes that the plane may have lost messages to or from. Call it
-    /// at the start of each poll.
-    pub fn poll(&mut self, now: Monotonic, topology: &Topology) -> Vec<NodeId> {
+    /// at the start of each poll. `get_leader` returns a group's leader, as this node knows it.
+    pub fn poll(
+        &mut self,
+        now: Monotonic,
+        topology: &Topology,
+        get_leader: impl Fn(GroupId) -> Option<NodeId>,
+    ) -> Vec<NodeId> {
         let (now, mut pings) = (self.clock.advance(now), Vec::new());
         for (node, link) in &mut self.links {
-            if link.check_timeouts(now) {
+            if link.monitor.check_timeouts(now) {
                 tracing::debug!(peer = %node, plane = ?self.plane, "suspecting a link");
                 self.losses.push(*node);
+                // The path that has timed out may be the one through `overflow_hop`.
+                (link.congested_at, link.overflow_hop) = (None, None);
             }
             // A removed node stays suspected, since a route may still name it.
-            if link.is_ping_due(now) && (link.is_used || topology.get_node(*node).is_some()) {
-                link.begin_ping(now);
+            if link.monitor.is_ping_due(now, link.queue.is_active())
+                && (link.monitor.is_used || topology.get_node(*node).is_some())
+            {
+                link.monitor.begin_ping(now);
                 pings.push(*node);
-                self.stalls.extend(link.detect_stall(now).map(|it| (*node, it)));
+                let groups = link.review_queue(now, |group| get_leader(group) == Some(self.node));
+                self.congested_appends.extend(groups.into_iter().map(|group| (group, *node)));
+                link.queue.send_periodic_marker(now, &mut self.outgoing);
             }
         }
         for peer in pings {
+            self.get_link(peer).0.overflow_hop = self.choose_overflow_hop(now, peer, topology);
             for via in self.list_ping_paths(now, peer, topology) {
                 self.send_through(via, peer, RoutingMessage::Ping(now.as_millis() as u64));
-            }
-        }
-        for (peer, stall) in self.stalls.clone() {
-            if let Some(via) = self.links[&peer].get_detour()
-                && self.links[&peer].is_detour_for_small_messages()
-                && stall.bytes_per_sec > 0.0
-                && self.compare_link(via, stall)
-            {
-                self.send_through(
-                    via,
-                    peer,
-                    RoutingMessage::CheckBandwidth(stall.bytes_per_sec as u64),
-                );
             }
         }
         std::mem::take(&mut self.losses)
     }
 
-    /// Tells `host` of the links that have stalled, and of the faster ones. Call it after [`Self::poll`].
-    pub fn report_stalled_links(&mut self, host: &mut ReplicaHost) {
-        for (node, stall) in std::mem::take(&mut self.stalls) {
-            host.handle_stalled_link(node, |other| self.compare_link(other, stall));
-        }
+    /// Returns each group and follower whose appends are congested. Call it after [`Self::poll`].
+    pub fn take_congested_appends(&mut self) -> Vec<(GroupId, NodeId)> {
+        std::mem::take(&mut self.congested_appends)
     }
 
-    /// Returns whether the link to `node` is known to be much faster than the one that has
-    /// `stall`. Probes it if that is due.
-    fn compare_link(&mut self, node: NodeId, stall: Stall) -> bool {
-        let (now, plane) = (self.clock.running_time(), self.plane);
-        let link = self.get_link(node);
-        if !link.is_probe_due(now, stall) {
-            return link.is_faster_than(now, stall.bytes_per_sec);
-        }
-        link.begin_ping(now);
-        let probe = link.probe.insert(BandwidthProbe::new(now, stall.bytes_per_sec));
-        let build_output = |padding| {
-            let message = PeerMessage::Routing(RoutingMessage::Padding(padding));
-            Output::Send { to: node, plane, message }
-        };
-        // This poll may have queued a ping already.
-        let padding = probe.list_padding().map(build_output);
-        self.outgoing.splice(..0, padding);
-        self.send_through(node, node, RoutingMessage::Ping(now.as_millis() as u64));
-        false
+    /// Returns a node whose link has had no congestion, if that of `peer` has.
+    fn choose_overflow_hop(
+        &self,
+        now: Duration,
+        peer: NodeId,
+        topology: &Topology,
+    ) -> Option<NodeId> {
+        let was_congested = |node| self.links.get(&node).is_some_and(|it| it.was_congested(now));
+        let mut nodes = topology.nodes.iter().map(|entry| entry.id);
+        was_congested(peer).then(|| {
+            nodes.find(|node| {
+                *node != self.node && !was_congested(*node) && !self.is_suspected(*node)
+            })
+        })?
     }
 
     /// Returns the first hop of each path on which `peer` is pinged.
     fn list_ping_paths(&mut self, now: Duration, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
-        let mut paths = vec![peer];
-        paths.extend(self.links[&peer].list_intermediate_nodes());
-        if self.links[&peer].is_slower_than(now, Duration::ZERO) {
+        let (mut paths, monitor) = (vec![peer], &self.links[&peer].monitor);
+        paths.extend(monitor.list_intermediate_nodes());
+        if monitor.is_slower_than(now, Duration::ZERO) {
             let nodes = topology.nodes.iter().map(|entry| entry.id);
             let candidates = Vec::from_iter(nodes.filter(|node| {
                 *node != self.node && !paths.contains(node) && !self.is_suspected(*node)
             }));
-            let start = self.links[&peer].ping_count() * CANDIDATES_PER_PING;
+            let start = monitor.ping_count() * CANDIDATES_PER_PING;
             let indexes = start..start + candidates.len().min(CANDIDATES_PER_PING);
             paths.extend(indexes.map(|index| candidates[index % candidates.len()]));
         }
@@ -320,42 +371,42 @@ impl Routes {
         self.outgoing.push(Output::Send { to: via, plane, message });
     }
 
-    /// Returns the next hop of a message from this node, and what to send to it.
-    fn route_message(
-        &mut self,
-        destination: NodeId,
-        plane: PlaneKind,
-        message: PeerMessage,
-    ) -> (NodeId, PlaneKind, PeerMessage) {
-        let origin = self.node;
+    /// Passes a message from this node to the link of its next hop.
+    fn route_message(&mut self, destination: NodeId, plane: PlaneKind, message: PeerMessage) {
+        let (now, origin, own_plane) = (self.clock.running_time(), self.node, self.plane);
         // Only the messages between data planes take their links.
-        if (self.plane, plane) == (PlaneKind::Data, PlaneKind::Control) {
-            return (origin, plane, Envelope { origin, destination, plane, message }.into());
+        if (own_plane, plane) == (PlaneKind::Data, PlaneKind::Control) {
+            return self.pass_to_other_plane(Envelope { origin, destination, plane, message });
         }
-        let link = self.get_link(destination);
-        link.is_used = true;
-        let takes_detour = |_: &NodeId| match &message {
-            PeerMessage::Replica(message) => message.is_relayable(),
-            _ => !link.is_detour_for_small_messages() || !is_large_message(&message),
+        let class = classify_message(&message);
+        let (link, outgoing) = self.get_link(destination);
+        link.monitor.is_used = true;
+        let mut via = link.monitor.get_detour();
+        if matches!(class, Some((Channel::Requests(_), bytes)) if bytes > MAX_SMALL_MESSAGE_BYTES)
+            && let (None, Some(hop)) = (via, link.overflow_hop)
+        {
+            link.monitor.watch_path(now, hop, now + CONGESTION_DELAY);
+            via = Some(hop);
+        }
+        let Some(via) = via.filter(|_| !matches!(message, PeerMessage::Replica(_))) else {
+            return link.queue.send_message(now, (plane, message), class, outgoing);
         };
-        match link.get_detour().filter(takes_detour) {
-            Some(via) => (via, self.plane, Envelope { origin, destination, plane, message }.into()),
-            None => (destination, plane, message),
-        }
+        let message = Envelope { origin, destination, plane, message }.into();
+        let (link, outgoing) = self.get_link(via);
+        link.queue.send_message(now, (own_plane, message), class, outgoing);
     }
 
-    /// Addresses each message of `outputs` to its next hop, and adds the pings and the messages that pass
-    /// through. Call it once at the end of each poll, with all outputs since the previous one.
+    /// Replaces the messages of `outputs` with those that may leave now, each addressed to its next hop.
+    /// Call it once at the end of each poll, with all outputs since the previous one.
     pub fn route_outputs(&mut self, outputs: &mut Vec<Output>) {
-        for output in outputs.iter_mut() {
-            if let Output::Send { to, plane, message } = output
-                && *to != self.node
-            {
-                let placeholder = PeerMessage::Routing(RoutingMessage::Ping(0));
-                let original = std::mem::replace(message, placeholder);
-                (*to, *plane, *message) = self.route_message(*to, *plane, original);
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send { to, plane, message } if to != self.node => {
+                    self.route_message(to, plane, message)
+                }
+                output => self.outgoing.push(output),
             }
         }
-        outputs.append(&mut self.outgoing);
+        std::mem::swap(outputs, &mut self.outgoing);
     }
 }

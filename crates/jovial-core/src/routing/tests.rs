@@ -8,17 +8,14 @@ use jovial_proto::control::{
     AuthorityRequest, Bootstrap, ControlRequest, MembershipFilter, NodeAddress, Topology,
 };
 use jovial_proto::data::DataRequest;
-use jovial_types::{GroupId, NodeId, Timestamp};
+use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
-use super::{Routes, RoutingMessage};
+use super::Routes;
 use crate::catalog::create_initial_topology;
 use crate::control::ControlPlane;
 use crate::data::{DataMessage, DataPlane, PartitionResponse};
 use crate::replica::{NodeConfig, RestoredState};
-use crate::{
-    Caller, ConnectionId, Input, LARGE_MESSAGE_BYTES, Monotonic, Now, Output, PeerMessage, Plane,
-    PlaneKind,
-};
+use crate::{Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -45,14 +42,17 @@ struct Network {
     deliveries: Vec<(NodeId, NodeId)>,
     /// Each node with one that it may have lost messages to or from.
     losses: BTreeSet<(NodeId, NodeId)>,
-    /// The nodes that have found their link to node 3 faster than a stalled one.
-    finders: BTreeSet<NodeId>,
+    /// The origin, the destination and the size of each reply to send in the next step.
+    unsent_replies: Vec<(u32, u32, usize)>,
+    /// The size of each delivered reply, and the last hop that it took.
+    replies: Vec<(usize, u32)>,
 }
 
 impl Network {
     /// Returns a network whose failure detectors are warm.
     fn new(node_count: u32, zone_count: u32) -> Self {
-        let create_routes = |id| Routes::new(NodeId(id), PlaneKind::Data, Monotonic::ZERO);
+        let create_routes =
+            |id| Routes::new(&NodeConfig::new(NodeId(id), 0), PlaneKind::Data, Monotonic::ZERO);
         let mut network = Self {
             topology: build_topology(node_count, zone_count),
             now: Monotonic::ZERO,
@@ -64,7 +64,8 @@ impl Network {
             in_flight: Vec::new(),
             deliveries: Vec::new(),
             losses: BTreeSet::new(),
-            finders: BTreeSet::new(),
+            unsent_replies: Vec::new(),
+            replies: Vec::new(),
         };
         (0..50).for_each(|_| drop(network.exchange_messages()));
         network
@@ -81,25 +82,34 @@ impl Network {
         self.now += STEP;
         for (_, from, to, message) in self.in_flight.extract_if(.., |it| it.0 <= self.now) {
             if !(self.is_cut)(from.0, to.0)
-                && let Some(Input::Peer { from: origin, .. }) =
-                    self.routes[to.0 as usize - 1].filter_input(Input::Peer { from, message })
+                && let Some(Input::Peer { from: origin, message }) = self.routes[to.0 as usize - 1]
+                    .filter_input(self.now, Input::Peer { from, message })
             {
-                self.deliveries.push((origin, to));
+                match message {
+                    PeerMessage::Data(DataMessage::Reply {
+                        result: Err(Rejection::Failed(error)),
+                        ..
+                    }) => self.replies.push((error.message.len(), from.0)),
+                    _ => self.deliveries.push((origin, to)),
+                }
             }
         }
         for (routes, node) in self.routes.iter_mut().zip((1..).map(NodeId)) {
-            let losses = routes.poll(self.now, &self.topology);
+            let losses = routes.poll(self.now, &self.topology, |_| None);
             self.losses.extend(losses.into_iter().map(|other| (node, other)));
-            for (_, stall) in std::mem::take(&mut routes.stalls) {
-                self.finders.extend(routes.compare_link(NodeId(3), stall).then_some(node));
-            }
             let message = PeerMessage::Data(DataMessage::ClientDisconnected(ConnectionId(1)));
             let build_output = |&(_, to): &(NodeId, NodeId)| Output::Send {
                 to,
                 plane: PlaneKind::Data,
                 message: message.clone(),
             };
-            let mut outputs = pairs.iter().filter(|it| it.0 == node).map(build_output).collect();
+            let mut outputs = Vec::new();
+            for (_, to, byte_count) in self.unsent_replies.extract_if(.., |it| it.0 == node.0) {
+                let result = Err(Rejection::Failed(Error::invalid("x".repeat(byte_count))));
+                let message = PeerMessage::Data(DataMessage::Reply { request_id: 1, result });
+                outputs.push(Output::Send { to: NodeId(to), plane: PlaneKind::Data, message });
+            }
+            outputs.extend(pairs.iter().filter(|it| it.0 == node).map(build_output));
             routes.route_outputs(&mut outputs);
             for output in outputs {
                 let Output::Send { to, message, .. } = output else { unreachable!() };
@@ -140,25 +150,29 @@ impl Network {
         let pairs = self.list_pairs();
         (0..1000).for_each(|_| self.step(&pairs));
         let get_detour = |(from, to): (NodeId, NodeId)| {
-            Some([from.0, to.0, self.routes[from.0 as usize - 1].links[&to].get_detour()?.0])
+            Some([
+                from.0,
+                to.0,
+                self.routes[from.0 as usize - 1].links[&to].monitor.get_detour()?.0,
+            ])
         };
         pairs.into_iter().filter_map(get_detour).collect()
     }
 
-    /// Sends a message that takes 3 s from node 1 to node 2. Returns whether, during that time, node 2
-    /// and node 1 have each found their link to node 3 faster.
-    fn send_large_message(&mut self) -> [bool; 2] {
-        let byte_count = (self.get_bytes_per_sec)(1, 2) as usize / 100;
-        let (pairs, mut is_faster) = (self.list_pairs(), [false; 2]);
-        self.idle_at.insert((NodeId(1), NodeId(2)), self.now + 301 * STEP);
-        for _ in 0..300 {
-            self.routes[1].filter_input(Input::PeerLinkBusy { node: NodeId(1), byte_count });
+    /// Sends replies of `byte_counts` from node 1 to node 2, and a short message in each direction in each
+    /// step until they have arrived. Returns the time that they took, and the longest of a short message.
+    fn send_replies(&mut self, byte_counts: &[usize]) -> [Duration; 2] {
+        let pairs = [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))];
+        self.unsent_replies.extend(byte_counts.iter().map(|byte_count| (1, 2, *byte_count)));
+        (self.replies, self.deliveries) = Default::default();
+        let (mut step_count, mut max_lag) = (0, 0);
+        while self.replies.len() < byte_counts.len() {
             self.step(&pairs);
+            step_count += 1;
+            assert!(step_count < 3000, "a reply is lost: replies={:?}", self.replies);
+            max_lag = max_lag.max(2 * step_count - self.deliveries.len() as u32);
         }
-        for node in std::mem::take(&mut self.finders) {
-            is_faster[2 - node.0 as usize] = true;
-        }
-        is_faster
+        [STEP * step_count, STEP * max_lag]
     }
 
     fn assert_losses_reported(&self, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
@@ -201,69 +215,54 @@ fn route_around_slow_link_until_it_recovers() {
 }
 
 #[test]
-fn find_faster_link_only_if_it_has_much_more_bandwidth() {
-    type GetBandwidth = fn(u32, u32) -> u64;
-    let cases: [(GetBandwidth, _); 4] = [
-        (|_, _| 50_000, [false, false]),
-        (|from, to| if from + to == 3 { 3_000_000 } else { 6_000_000 }, [false, false]),
-        (|from, to| if from.min(to) == 1 { 50_000 } else { 1_000_000 }, [true, false]),
-        (|from, to| if from + to == 3 { 3_000_000 } else { 100_000_000 }, [true, true]),
-    ];
-    for (index, (get_bytes_per_sec, expected)) in cases.into_iter().enumerate() {
+fn send_short_messages_past_large_one_on_narrow_link() {
+    let cases: [fn(u32, u32) -> u64; 3] = [|_, _| 50_000, |_, _| 190_000, |_, _| 3_000_000];
+    for get_bytes_per_sec in cases {
         let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
-        assert_eq!(network.send_large_message(), expected, "index={index}");
+        let byte_count = 3 * get_bytes_per_sec(1, 2) as usize;
+        let [duration, max_delay] = network.send_replies(&[byte_count, byte_count / 20]);
+        assert_eq!(network.replies, [(byte_count / 20, 1), (byte_count, 1)]);
+        assert!(
+            duration.as_millis() < 4000 && max_delay.as_millis() < 250,
+            "byte_count={byte_count}, duration={duration:?}, max_delay={max_delay:?}"
+        );
+        assert_eq!(network.losses, BTreeSet::new());
     }
 }
 
 #[test]
-fn probe_again_in_next_stall() {
-    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { 25_000 };
+fn route_large_messages_around_link_after_its_congestion() {
+    let get_bytes_per_sec = |from, to| if from + to == 3 { 100_000 } else { u64::MAX };
     let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
-    assert_eq!(network.send_large_message(), [false, false]);
-    network.get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { u64::MAX };
-    (0..150).for_each(|_| network.step(&[]));
-    assert_eq!(network.send_large_message(), [true, true]);
-}
-
-/// Checks the routes between nodes 1 and 2 while their link is behind a large message.
-fn assert_routes_by_size(get_bytes_per_sec: fn(u32, u32) -> u64, has_large_detour: bool) {
-    let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
-    network.send_large_message();
-    for (from, to) in [(1, 2), (2, 1)] {
-        let next_hops = [100, LARGE_MESSAGE_BYTES].map(|byte_count| {
-            let message = PeerMessage::Routing(RoutingMessage::Padding(vec![0; byte_count].into()));
-            network.routes[from - 1].route_message(NodeId(to), PlaneKind::Data, message).0
-        });
-        let expected_hops = [3, if has_large_detour { 3 } else { to }].map(NodeId);
-        assert_eq!(next_hops, expected_hops, "from={from}");
-        assert_eq!(network.routes[from - 1].get_large_message_hop(NodeId(to)), expected_hops[1]);
-    }
-    // At 190 kB/s, a probe's 50 kB delay the pongs for node 3 beyond its timeout of 250 ms. Only the
-    // probe's sender allows for that. See journal/bugs/padding-makes-recipient-suspect-link.md.
-    network.losses.retain(|(node, _)| has_large_detour || *node != NodeId(3));
-    assert_eq!(network.losses, BTreeSet::new());
+    network.send_replies(&[300_000]);
+    let [duration, _] = network.send_replies(&[300_000, 1000]);
+    assert_eq!(network.replies, [(1000, 1), (300_000, 3)]);
+    assert!(duration.as_millis() < 500, "duration={duration:?}");
+    (0..1000).for_each(|_| network.step(&[(NodeId(1), NodeId(2))]));
+    network.send_replies(&[20_000]);
+    assert_eq!((&network.replies[..], network.losses.len()), (&[(20_000, 1)][..], 0));
 }
 
 #[test]
-fn route_only_small_messages_around_link_behind_large_message() {
-    assert_routes_by_size(|from, to| if from + to == 3 { 50_000 } else { 190_000 }, false);
-    assert_routes_by_size(|from, to| [50_000, 190_000, u64::MAX][(from + to - 3) as usize], false);
+fn report_backlog_and_drop_none_of_it() {
+    let mut network = Network { get_bytes_per_sec: |_, _| 50_000_000, ..Network::new(2, 1) };
+    network.unsent_replies = vec![(1, 2, 4 << 20); 12];
+    (0..20).for_each(|_| network.step(&[]));
+    assert!(network.routes[0].is_backlogged(NodeId(2)));
+    (0..200).for_each(|_| network.step(&[]));
+    assert!(!network.routes[0].is_backlogged(NodeId(2)));
+    assert_eq!(network.replies, [(4 << 20, 1); 12]);
 }
 
 #[test]
-fn route_large_messages_through_detour_with_much_more_bandwidth() {
-    assert_routes_by_size(|from, to| if from + to == 3 { 50_000 } else { u64::MAX }, true);
-}
-
-/// See journal/bugs/padding-makes-recipient-suspect-link.md.
-#[test]
-#[should_panic(expected = "the recipient of a probe reported a loss")]
-fn report_no_loss_on_link_that_carries_probe_padding() {
-    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { 190_000 };
-    let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
-    network.send_large_message();
-    let losses = Vec::from_iter(network.losses.iter().filter(|(node, _)| *node == NodeId(3)));
-    assert!(losses.is_empty(), "the recipient of a probe reported a loss: losses={losses:?}");
+fn report_queue_that_is_lost_with_its_connection_at_both_ends() {
+    let mut network = Network { get_bytes_per_sec: |_, _| 1_000_000, ..Network::new(3, 3) };
+    network.unsent_replies.push((1, 2, 300_000));
+    (0..10).for_each(|_| network.step(&[]));
+    network.routes[0].filter_input(network.now, Input::PeerMessagesLost { node: NodeId(2) });
+    network.send_replies(&[400_000]);
+    assert_eq!(network.replies, [(400_000, 1)]);
+    network.assert_losses_reported([(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))].into_iter());
 }
 
 #[test]
@@ -328,7 +327,7 @@ fn report_loss_on_detour_when_connection_to_its_node_closes() {
     let node = NodeId(3);
     for input in [Input::PeerMessagesLost { node }, Input::PeerDisconnected { node }] {
         let mut network = create_network_with_detour();
-        network.routes[0].filter_input(input);
+        network.routes[0].filter_input(network.now, input);
         network.step(&[]);
         network.assert_losses_reported([(NodeId(1), NodeId(2))].into_iter());
     }
@@ -336,15 +335,14 @@ fn report_loss_on_detour_when_connection_to_its_node_closes() {
 
 /// See journal/bugs/detour-outlives-cut.md.
 #[test]
-#[should_panic(expected = "the sender did not report the lost message")]
 fn report_loss_on_detour_when_its_second_connection_is_reset() {
     let (mut network, pair) = (create_network_with_detour(), (NodeId(1), NodeId(2)));
     network.step(&[pair]);
     network.step(&[]);
     // The reset drops the message that node 3 has forwarded, and both ends of the connection see it.
     network.in_flight.retain(|(_, from, to, _)| from.0 + to.0 != 5);
-    network.routes[1].filter_input(Input::PeerMessagesLost { node: NodeId(3) });
-    network.routes[2].filter_input(Input::PeerMessagesLost { node: NodeId(2) });
+    network.routes[1].filter_input(network.now, Input::PeerMessagesLost { node: NodeId(3) });
+    network.routes[2].filter_input(network.now, Input::PeerMessagesLost { node: NodeId(2) });
     (0..200).for_each(|_| network.step(&[pair]));
     (0..2).for_each(|_| network.step(&[]));
     assert_eq!(network.deliveries, [pair; 200], "expected the loss of 1 of 201 messages");

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use jovial_proto::data::Outcome;
 use jovial_proto::{Refusal, Rejection};
-use jovial_types::{GroupId, Timestamp};
+use jovial_types::{GroupId, NodeId, Timestamp};
 
 use crate::data::PartitionRequest;
 use crate::partition::{Decision, Transaction, TransactionId, Vote};
@@ -22,14 +22,15 @@ use crate::{Caller, Monotonic};
 
 /// After this long without an answer, the coordinator looks for the participant's leader.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(60);
-/// After this long without an answer from a live leader, the request counts as lost.
+/// After this long without an answer from a live leader, a short request counts as lost. A large
+/// one may be waiting for its link, so it is repeated only after a reported loss or to another leader.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// After this long the coordinator gives up. The client or a participant starts another.
 const TASK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same while a large request waits on busy links, where the client's resend would only queue behind it.
-const BUSY_TASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a large request may take to be replicated after it has left this node's busy links.
-const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same while a large request is unanswered. The client's resend would only queue behind it.
+const LARGE_TASK_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often the participants are meanwhile told not to start a recovery.
+const POSTPONE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RECOVERY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the recovery timeout stays doubled after a recovery has aborted a transaction.
@@ -57,6 +58,8 @@ struct Participant {
     partition: GroupId,
     progress: Progress,
     requested_at: Monotonic,
+    /// The node that was sent the request, unless that is known to be lost.
+    recipient: Option<NodeId>,
 }
 
 impl Participant {
@@ -74,8 +77,8 @@ struct Task {
     callers: Vec<Caller>,
     vote_request_count: usize,
     started_at: Monotonic,
-    /// Until this time its large requests count as on their way to the replicas.
-    in_transit_until: Monotonic,
+    /// When the participants were last sent `Postpone`, or else `started_at`.
+    postponed_at: Monotonic,
     /// The timeout that started the task, if it is a recovery.
     recovery_timeout: Option<Duration>,
 }
@@ -112,6 +115,10 @@ impl Task {
             participant.requested_at = now;
             actions.push(CoordinatorAction::Send(participant.partition, request));
         }
+    }
+
+    fn awaits_large_request(&self) -> bool {
+        self.outcome.is_none() && self.participants.iter().any(Participant::has_large_request)
     }
 
     fn is_awaiting(&self, participant: &Participant) -> bool {
@@ -174,6 +181,7 @@ impl Coordinator {
                 partition,
                 progress,
                 requested_at: now,
+                recipient: None,
             });
             let mut task = Task {
                 participants: participants.collect(),
@@ -182,7 +190,7 @@ impl Coordinator {
                 callers: Vec::new(),
                 vote_request_count: 0,
                 started_at: now,
-                in_transit_until: now,
+                postponed_at: now,
                 recovery_timeout: None,
             };
             task.send_requests(now, id, actions, |_| true);
@@ -345,46 +353,66 @@ impl Coordinator {
         }
     }
 
-    /// Repeats the requests to `partition`, whose leader has answered a probe. A large request that
-    /// is in transit is repeated only if `has_detour`, since the copy would otherwise queue behind it.
+    /// Records that `request` for `partition` has left for `node`.
+    pub fn record_recipient(
+        &mut self,
+        partition: GroupId,
+        request: &PartitionRequest,
+        node: NodeId,
+    ) {
+        let id = match request {
+            PartitionRequest::Prepare { transaction, .. } => transaction.id(),
+            PartitionRequest::ForceVote { id, .. } | PartitionRequest::Decide { id, .. } => *id,
+            _ => return,
+        };
+        let participants = self.tasks.get_mut(&id).into_iter().flat_map(|it| &mut it.participants);
+        participants
+            .filter(|it| it.partition == partition)
+            .for_each(|it| it.recipient = Some(node));
+    }
+
+    /// Records that the requests sent to `node` so far may be lost: those for `partition`, or all.
+    pub fn record_loss(&mut self, node: NodeId, partition: Option<GroupId>) {
+        for participant in self.tasks.values_mut().flat_map(|task| &mut task.participants) {
+            let is_affected = partition.is_none_or(|it| it == participant.partition);
+            participant.recipient.take_if(|recipient| *recipient == node && is_affected);
+        }
+    }
+
+    /// Repeats the requests to `partition` that `leader`, which has answered a probe, may not have.
     pub fn handle_leader_found(
         &mut self,
         now: Monotonic,
         partition: GroupId,
-        is_new_leader: bool,
-        has_detour: bool,
+        leader: NodeId,
         actions: &mut Vec<CoordinatorAction>,
     ) {
         for (id, task) in &mut self.tasks {
-            let may_wait = task.outcome.is_none() && now < task.in_transit_until && !has_detour;
+            let is_decided = task.outcome.is_some();
             task.send_requests(now, *id, actions, |participant| {
-                let is_in_transit = || may_wait && matches!(&participant.progress, Progress::Voting(it) if is_large_message(it));
+                let is_overdue = || {
+                    now >= participant.requested_at + RESEND_TIMEOUT
+                        && (is_decided || !participant.has_large_request())
+                };
                 participant.partition == partition
-                    && (is_new_leader || now >= participant.requested_at + RESEND_TIMEOUT && !is_in_transit())
+                    && (participant.recipient != Some(leader) || is_overdue())
             });
         }
     }
 
-    pub fn check_timeouts(
-        &mut self,
-        now: Monotonic,
-        is_link_busy: bool,
-        actions: &mut Vec<CoordinatorAction>,
-    ) {
-        self.tasks.retain(|_, task| {
-            if is_link_busy {
-                task.in_transit_until = now + REPLICATION_TIMEOUT;
-            }
-            let is_in_transit = || {
-                now < task.in_transit_until
-                    && task.outcome.is_none()
-                    && task.participants.iter().any(Participant::has_large_request)
-            };
+    pub fn check_timeouts(&mut self, now: Monotonic, actions: &mut Vec<CoordinatorAction>) {
+        self.tasks.retain(|id, task| {
             if now >= task.started_at + TASK_TIMEOUT
-                && (now >= task.started_at + BUSY_TASK_TIMEOUT || !is_in_transit())
+                && (now >= task.started_at + LARGE_TASK_TIMEOUT || !task.awaits_large_request())
             {
                 task.reply_to_callers(actions);
                 return false;
+            }
+            if now >= task.postponed_at + POSTPONE_INTERVAL && task.awaits_large_request() {
+                task.postponed_at = now;
+                actions.extend(task.participants.iter().map(|participant| {
+                    CoordinatorAction::Send(participant.partition, PartitionRequest::Postpone(*id))
+                }));
             }
             let is_late = |participant: &&Participant| {
                 task.is_awaiting(participant) && now >= participant.requested_at + PROBE_TIMEOUT
@@ -409,6 +437,7 @@ mod tests {
     use super::*;
     use crate::ConnectionId;
 
+    const LEADER: NodeId = NodeId(1);
     const PARTICIPANTS: [GroupId; 2] = [GroupId(2), GroupId(3)];
 
     fn build_shares(sequence: u64) -> [Transaction; 2] {
@@ -446,29 +475,57 @@ mod tests {
     }
 
     #[test]
-    fn send_large_prepare_once_while_links_are_busy() {
-        for (value_bytes, is_link_busy, is_repeated) in
-            [(100, true, true), (100_000, false, true), (100_000, true, false)]
-        {
+    fn send_large_prepare_once_and_postpone_its_recovery() {
+        for (value_bytes, is_large) in [(100, false), (100_000, true)] {
             let (mut shares, mut rows) = (build_shares(1), RowsBuilder::default());
             rows.push(b"key", &vec![0; value_bytes], 1);
             shares[0].part.writes.push((CollectionId(1), rows.finish()));
             let (mut coordinator, actions) = (Coordinator::default(), &mut Vec::new());
             let caller = Caller::new(ConnectionId(1), 1);
             coordinator.start_commit(Monotonic::ZERO, caller, shares.into(), actions);
-            actions.clear();
+            send_to_leader(&mut coordinator, actions);
             let now = Monotonic::ZERO + TASK_TIMEOUT;
-            coordinator.check_timeouts(
-                Monotonic::ZERO + TASK_TIMEOUT / 2,
-                is_link_busy,
-                &mut Vec::new(),
-            );
-            coordinator.handle_leader_found(now, PARTICIPANTS[0], false, false, actions);
-            assert_eq!(!actions.is_empty(), is_repeated, "value_bytes={value_bytes}");
-            coordinator.check_timeouts(now, false, actions);
-            assert_eq!(coordinator.is_idle(), is_repeated, "value_bytes={value_bytes}");
-            coordinator.check_timeouts(now + BUSY_TASK_TIMEOUT, is_link_busy, actions);
+            coordinator.handle_leader_found(now, PARTICIPANTS[0], LEADER, actions);
+            assert_eq!(send_to_leader(&mut coordinator, actions), usize::from(!is_large));
+            coordinator.check_timeouts(now, actions);
+            assert_eq!(coordinator.is_idle(), !is_large, "value_bytes={value_bytes}");
+            let is_postponement =
+                |it: &&_| matches!(it, CoordinatorAction::Send(_, PartitionRequest::Postpone(_)));
+            assert_eq!(actions.iter().filter(is_postponement).count(), 2 * usize::from(is_large));
+            coordinator.check_timeouts(now + LARGE_TASK_TIMEOUT, actions);
             assert!(coordinator.is_idle());
+        }
+    }
+
+    /// Records that the requests of `actions` have left for `LEADER`, and returns their number.
+    fn send_to_leader(
+        coordinator: &mut Coordinator,
+        actions: &mut Vec<CoordinatorAction>,
+    ) -> usize {
+        let request_count = actions.len();
+        for action in actions.drain(..) {
+            let CoordinatorAction::Send(partition, request) = action else { panic!("{action:?}") };
+            coordinator.record_recipient(partition, &request, LEADER);
+        }
+        request_count
+    }
+
+    #[test]
+    fn repeat_no_request_that_follows_loss() {
+        let (mut coordinator, now, actions) =
+            (Coordinator::default(), Monotonic::ZERO, &mut Vec::new());
+        let partition = PARTICIPANTS[0];
+        for sequence in [1, 2] {
+            coordinator.record_loss(LEADER, None);
+            let id = build_shares(sequence)[0].id();
+            coordinator.start_settlement(now, id, Timestamp(1), &[partition], actions);
+            send_to_leader(&mut coordinator, actions);
+        }
+        coordinator.record_loss(NodeId(2), None);
+        coordinator.record_loss(LEADER, Some(PARTICIPANTS[1]));
+        for (leader, expected_count) in [(LEADER, 1), (LEADER, 0), (NodeId(2), 2)] {
+            coordinator.handle_leader_found(now, partition, leader, actions);
+            assert_eq!(send_to_leader(&mut coordinator, actions), expected_count);
         }
     }
 

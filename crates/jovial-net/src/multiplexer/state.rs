@@ -5,7 +5,8 @@ use std::io;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
+use jovial_link::{ChunkQueue, Divisible};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -45,10 +46,23 @@ pub enum Frame {
     SendInterval(Duration),
 }
 
+/// What a channel has yet to send.
+struct Unsent(BytesMut);
+
+impl Divisible for Unsent {
+    fn byte_count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn split_chunk(&mut self, byte_count: usize) -> Self {
+        Self(self.0.split_to(byte_count))
+    }
+}
+
 #[derive(Default)]
 struct ChannelState {
     incoming: BytesMut,
-    outgoing: BytesMut,
+    unsent_bytes: usize,
     /// The bytes written for which no credit has come back. At most `WINDOW_BYTES`.
     unacknowledged_bytes: usize,
     /// The bytes read for which no credit has been sent.
@@ -57,7 +71,7 @@ struct ChannelState {
     writer: Option<Waker>,
     is_open_pending: bool,
     is_in_ready_queue: bool,
-    /// The `Channel` was dropped. The state is removed once `outgoing` and `Close` are sent.
+    /// The `Channel` was dropped. The state is removed once its data and `Close` are sent.
     is_dropped: bool,
     is_closed_by_peer: bool,
 }
@@ -75,9 +89,10 @@ pub struct State {
     max_channel_count: usize,
     channels: FxHashMap<u64, ChannelState>,
     last_id: u64,
-    /// The channels that have something to send, each once.
+    outgoing: ChunkQueue<u64, Unsent>,
+    /// The channels that have a frame other than data to send, each once.
     ready: VecDeque<u64>,
-    /// The sum of the lengths of `outgoing`.
+    /// The size of `outgoing`.
     outgoing_bytes: usize,
     has_credit: bool,
     is_ping_pending: bool,
@@ -107,6 +122,7 @@ impl State {
 
     pub fn has_output(&self) -> bool {
         !self.ready.is_empty()
+            || !self.outgoing.is_empty()
             || self.is_ping_pending
             || self.is_pong_pending
             || self.is_interval_pending
@@ -215,10 +231,13 @@ impl State {
             return Poll::Pending;
         }
         let byte_count = bytes.len().min(WINDOW_BYTES - channel.unacknowledged_bytes);
-        channel.outgoing.extend_from_slice(&bytes[..byte_count]);
+        channel.unsent_bytes += byte_count;
         channel.unacknowledged_bytes += byte_count;
         self.outgoing_bytes += byte_count;
-        self.schedule(id);
+        match self.outgoing.get_last_mut(id) {
+            Some(Unsent(unsent)) => unsent.extend_from_slice(&bytes[..byte_count]),
+            None => self.outgoing.push(id, Unsent(bytes[..byte_count].into())),
+        }
         Poll::Ready(Ok(byte_count))
     }
 
@@ -238,7 +257,7 @@ impl State {
             }
             Frame::Credit { channel: id, byte_count } => {
                 let Some(channel) = self.channels.get_mut(&id) else { return Ok(()) };
-                if byte_count as usize > channel.unacknowledged_bytes - channel.outgoing.len() {
+                if byte_count as usize > channel.unacknowledged_bytes - channel.unsent_bytes {
                     return Err(build_protocol_error(format!(
                         "credit for unsent data: channel={id}, byte_count={byte_count}"
                     )));
@@ -264,16 +283,22 @@ impl State {
         frames.extend(std::mem::take(&mut self.is_pong_pending).then_some(Frame::Pong));
         let interval = Frame::SendInterval(self.send_interval);
         frames.extend(std::mem::take(&mut self.is_interval_pending).then_some(interval));
+        while let Some(id) = self.ready.pop_front() {
+            self.take_control_frames(id, frames);
+        }
+        self.has_credit = false;
         let remaining_bytes = self.outgoing_bytes.checked_sub(BATCH_BYTES);
         while Some(self.outgoing_bytes) > remaining_bytes
-            && let Some(id) = self.ready.pop_front()
+            && let Some((id, Unsent(bytes))) = self.outgoing.pop_chunk(CHUNK_BYTES)
         {
-            self.take_turn(id, frames);
+            self.outgoing_bytes -= bytes.len();
+            self.get_channel(id).unsent_bytes -= bytes.len();
+            frames.push(Frame::Data { channel: id, bytes: bytes.freeze() });
+            self.close_if_drained(id, frames);
         }
-        self.has_credit &= !self.ready.is_empty();
     }
 
-    fn take_turn(&mut self, id: u64, frames: &mut Vec<Frame>) {
+    fn take_control_frames(&mut self, id: u64, frames: &mut Vec<Frame>) {
         let channel = self.get_channel(id);
         channel.is_in_ready_queue = false;
         if std::mem::take(&mut channel.is_open_pending) {
@@ -283,20 +308,16 @@ impl State {
             let byte_count = std::mem::take(&mut channel.consumed_bytes) as u32;
             frames.push(Frame::Credit { channel: id, byte_count });
         }
-        let byte_count = channel.outgoing.len().min(CHUNK_BYTES);
-        if byte_count > 0 {
-            let bytes = channel.outgoing.copy_to_bytes(byte_count);
-            frames.push(Frame::Data { channel: id, bytes });
-        }
-        if !channel.outgoing.is_empty() {
-            self.schedule(id);
-        } else if channel.is_dropped {
+        self.close_if_drained(id, frames);
+    }
+
+    fn close_if_drained(&mut self, id: u64, frames: &mut Vec<Frame>) {
+        let is_drained = !self.outgoing.contains(id);
+        let channel = self.get_channel(id);
+        if channel.is_dropped && is_drained {
             frames.extend((!channel.is_closed_by_peer).then_some(Frame::Close { channel: id }));
             self.channels.remove(&id);
-        } else {
-            channel.outgoing = BytesMut::new();
         }
-        self.outgoing_bytes -= byte_count;
     }
 }
 

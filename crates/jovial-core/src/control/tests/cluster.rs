@@ -13,6 +13,7 @@ use crate::control::{
     LinkConfig, NodeReport, PartitionReport,
 };
 use crate::replica::{GroupLog, NodeConfig, RestoredState};
+use crate::routing::RoutingMessage;
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 use crate::{Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
@@ -264,6 +265,17 @@ impl Process {
         outputs: &mut Vec<Output>,
     ) {
         match (plane, input) {
+            // The control plane has joined its chunks. A data plane's routes would open it.
+            (
+                PlaneKind::Data,
+                Input::Peer {
+                    message: PeerMessage::Routing(RoutingMessage::Envelope(envelope)),
+                    ..
+                },
+            ) => {
+                let input = Input::Peer { from: envelope.origin, message: envelope.message };
+                self.handle_input(now, plane, input, outputs);
+            }
             (PlaneKind::Data, Input::Peer { from, message: PeerMessage::Timeline(message) }) => {
                 self.link.timeline_mut().handle_message(now, from, &message, outputs);
             }

@@ -8,4 +8,5 @@ mod failover;
 mod full_disks;
 mod malformed;
 mod membership;
+mod narrow_links;
 mod slow_links;

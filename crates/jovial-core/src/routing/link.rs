@@ -1,0 +1,84 @@
+//! All that a plane keeps about its direct link to one node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_types::{GroupId, NodeId};
+
+use super::TRANSFER_TIMEOUT;
+use super::chunks::Reassembly;
+use super::class::Channel;
+use super::link_monitor::LinkMonitor;
+use super::send_queue::SendQueue;
+use crate::PlaneKind;
+
+/// A link that answers its pings is *congested* once a message has waited in its queue for this long.
+pub const CONGESTION_DELAY: Duration = Duration::from_secs(1);
+/// For this long afterwards, large requests and replies avoid it.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
+/// With more requests and replies in its queue, a link is *backlogged*.
+const MAX_REQUEST_BYTES: usize = 16 << 20;
+
+#[derive(Debug)]
+pub struct Link {
+    pub monitor: LinkMonitor,
+    pub queue: SendQueue,
+    pub reassembly: Reassembly,
+    /// The nodes whose messages this one has passed on to the link, and when it last did.
+    pub origins: BTreeMap<NodeId, Duration>,
+    pub congested_at: Option<Duration>,
+    /// The node through which large requests and replies avoid the congestion.
+    pub overflow_hop: Option<NodeId>,
+    /// As of the latest ping.
+    request_bytes: usize,
+}
+
+impl Link {
+    pub fn new(now: Duration, peer: NodeId, plane: PlaneKind, seed: u64) -> Self {
+        Self {
+            monitor: LinkMonitor::new(now),
+            queue: SendQueue::new(peer, plane, seed),
+            reassembly: Reassembly::default(),
+            origins: BTreeMap::new(),
+            congested_at: None,
+            overflow_hop: None,
+            request_bytes: 0,
+        }
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.request_bytes > MAX_REQUEST_BYTES && self.queue.is_active()
+    }
+
+    pub fn was_congested(&self, now: Duration) -> bool {
+        self.congested_at.is_some_and(|congested_at| now < congested_at + CONGESTION_MEMORY)
+    }
+
+    /// Drops what nobody waits for any more. Returns the groups whose appends are congested.
+    pub fn review_queue(
+        &mut self,
+        now: Duration,
+        is_leader: impl Fn(GroupId) -> bool,
+    ) -> Vec<GroupId> {
+        self.reassembly.expire_messages(now);
+        self.origins.retain(|_, forwarded_at| now < *forwarded_at + TRANSFER_TIMEOUT);
+        self.request_bytes = 0;
+        self.queue.retain_messages(|channel, queued_at, byte_count| match channel {
+            Channel::Appends(group) => is_leader(group),
+            _ => {
+                self.request_bytes += byte_count;
+                now < queued_at + TRANSFER_TIMEOUT
+            }
+        });
+        let mut groups = Vec::new();
+        if !self.monitor.is_suspected() {
+            for channel in self.queue.iter_delayed_channels(now.saturating_sub(CONGESTION_DELAY)) {
+                self.congested_at = Some(now);
+                if let Channel::Appends(group) = channel {
+                    groups.push(group);
+                }
+            }
+        }
+        groups
+    }
+}
