@@ -102,6 +102,7 @@ fn apply_message(
     message: Message,
 ) -> anyhow::Result<()> {
     let get_table = |oid| schema.tables.get(&oid).context("the publication has a new table");
+    let replaces_row = matches!(message, Message::Update { .. } | Message::Delete { .. });
     let (oid, old, new) = match message {
         Message::Insert { relation_id, tuple } => (relation_id, None, Some(tuple)),
         Message::Update { relation_id, old_tuple, new_tuple, .. } => {
@@ -127,7 +128,7 @@ fn apply_message(
             let expected =
                 definition.columns.iter().map(|it| (&*it.name, it.type_id, it.is_key || is_full));
             let is_unchanged = name == definition.name
-                && is_full == definition.logs_old_rows
+                && is_full == definition.has_full_identity
                 && actual.eq(expected);
             anyhow::ensure!(is_unchanged, "the definition of {name} has changed");
             return Ok(());
@@ -135,6 +136,11 @@ fn apply_message(
         _ => return Ok(()),
     };
     let (definition, table) = get_table(oid)?;
+    anyhow::ensure!(
+        !replaces_row || definition.identifies_old_rows(),
+        "a change of {} lacks the old row; set REPLICA IDENTITY FULL on each partition",
+        definition.name
+    );
     if let Some(old) = &old {
         let (key, value) = encode_tuple(definition, old, None)?;
         match definition.needs_upserts() {

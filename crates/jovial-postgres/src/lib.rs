@@ -22,6 +22,11 @@ use crate::schema::Schema;
 
 const LEASE_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A retraction must have the text of its insertion, whatever the server's defaults have become. A
+/// policy that would hide rows from a snapshot fails it instead, and compiling the queries of the
+/// catalog would take longer than running them.
+const SESSION_SETTINGS: &str = "-c TimeZone=UTC -c DateStyle=ISO -c IntervalStyle=postgres \
+    -c extra_float_digits=3 -c bytea_output=hex -c search_path=pg_catalog -c row_security=off -c jit=off";
 
 /// What to replicate, and where to.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +59,7 @@ impl Options {
         let config =
             ReplicationConfig::new(host, user, password, database, slot, publication.as_str())
                 .with_port(self.port)
+                .with_options(SESSION_SETTINGS)
                 .with_start_lsn(start_lsn)
                 .with_status_interval(Duration::from_secs(1));
         Ok(ReplicationClient::connect_gated(config).await?)
@@ -161,7 +167,15 @@ async fn replicate(lease: &Lease, options: &Options) -> anyhow::Result<std::conv
             get_slot_lsn(&mut session).await?.is_some_and(|slot_lsn| slot_lsn <= lsn);
         anyhow::ensure!(is_unchanged, "another process has advanced slot {}", options.slot);
         eprintln!("replicating from {lsn}");
-        let cause = changes::apply_changes(changes, lease, stream, &schema, lsn).await?;
+        let cause = tokio::select! {
+            cause = changes::apply_changes(changes, lease, stream, &schema, lsn) => cause?,
+            result = schema.wait_for_change(&mut session, options) => {
+                result?;
+                anyhow::anyhow!("the publication or one of its tables has changed")
+            }
+        };
         eprintln!("a snapshot is needed: {cause}");
+        // The poll may have been cancelled within a query.
+        session = options.connect(Lsn::ZERO).await?;
     }
 }

@@ -185,6 +185,63 @@ fn replicate_every_kind_of_change() {
 
 #[test]
 #[ignore = "needs Debian's postgresql package"]
+fn follow_commands_that_log_no_rows() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TYPE color AS ENUM ('red'); CREATE DOMAIN shade AS color;
+        CREATE TABLE items (id int PRIMARY KEY, shade shade, price numeric(9, 4), note text);
+        ALTER TABLE items REPLICA IDENTITY FULL;
+        INSERT INTO items VALUES (1, 'red', 1.2345, 'old'), (7, 'red', 1, 'old');
+        CREATE TABLE parts (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
+        CREATE TABLE part_1 PARTITION OF parts FOR VALUES IN (1);
+        CREATE TABLE part_2 PARTITION OF parts FOR VALUES IN (2);
+        CREATE TABLE other_parts PARTITION OF parts DEFAULT;
+        ALTER TABLE parts REPLICA IDENTITY FULL;
+        INSERT INTO parts SELECT g, 'old' FROM generate_series(1, 4) g;
+        CREATE TABLE keyless (id int, note text) PARTITION BY LIST (id);
+        CREATE TABLE keyed_part PARTITION OF keyless (PRIMARY KEY (id)) DEFAULT;
+        INSERT INTO keyless VALUES (1, 'old');
+        CREATE PUBLICATION everything FOR TABLE items WHERE (id > 5), parts, keyless
+          WITH (publish_via_partition_root)",
+    );
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["parts"]);
+    for sql in [
+        "ALTER PUBLICATION everything SET TABLE items, parts, keyless",
+        "UPDATE parts SET note = 'new' WHERE id = 3; DELETE FROM parts WHERE id = 4",
+        "UPDATE keyless SET note = 'new'",
+        "TRUNCATE part_1",
+        "DROP TABLE part_2",
+        "ALTER TYPE color RENAME VALUE 'red' TO 'blue'",
+        "ALTER TABLE items ALTER price TYPE numeric(9, 2)",
+        "ALTER TABLE items ALTER note TYPE text USING 'rewritten'",
+        "ALTER TABLE items DROP note, ADD note text",
+        "ALTER PUBLICATION everything DROP TABLE items; INSERT INTO items VALUES (2);
+        ALTER PUBLICATION everything ADD TABLE items",
+    ] {
+        postgres.run_sql(sql);
+        postgres.wait_until_replicated(&cluster, &["items", "parts", "keyless"]);
+    }
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn retract_rows_after_change_of_time_zone() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE times AS SELECT now() AS time; ALTER TABLE times REPLICA IDENTITY FULL;
+        CREATE TABLE items AS SELECT 1 AS id; CREATE PUBLICATION everything FOR ALL TABLES",
+    );
+    let replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["items"]);
+    drop(replicator);
+    postgres.run_sql("ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; DELETE FROM times");
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["times"]);
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
 fn keep_balances_equal_while_replicators_and_nodes_are_killed() {
     let (mut cluster, postgres) = (TestCluster::start(3), Postgres::start());
     postgres.run_sql(
