@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Cluster
@@ -72,6 +73,15 @@ def test_tenant_controls_and_sees_only_its_own(
         with pytest.raises(jovial.FencedError):
             route.query(control.RenewLeaseRequest(lease=handle), control.RenewLeaseResponse)
         other.add_holds({"other/table": 0}, at_least=True)
+
+
+@pytest.mark.parametrize("field", ["name", "cluster", "address"])
+def test_refuse_oversized_lease_without_closing_shared_connection(
+    tenant_client: jovial.Client, field: str
+) -> None:
+    fields: dict[str, Any] = {"name": "worker", field: "tenant/own/" + "x" * 100_000}
+    with pytest.raises(jovial.InvalidError, match=f"{field} is too long"):
+        tenant_client.open_lease(**fields)
 
 
 def test_refuse_leases_above_share_of_tenant(

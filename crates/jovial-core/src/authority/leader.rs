@@ -4,12 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::{
-    AuthorityRequest, CampaignState, ControlResponse, DEFAULT_LEASE_DURATION, MAX_LISTED_ENTRIES,
-    MIN_LEASE_DURATION, MembershipCursor, validate_name,
-};
-use jovial_types::limits::MAX_NAME_BYTES;
-use jovial_types::{Error, GroupId, NodeId, Result, Timestamp};
+use jovial_proto::control::{AuthorityRequest, CampaignState, ControlResponse};
+use jovial_types::{GroupId, NodeId, Result, Timestamp};
 use rand::Rng;
 
 use super::AuthorityState;
@@ -147,7 +143,7 @@ impl AuthorityLeader {
         principal: Arc<str>,
         request: AuthorityRequest,
     ) {
-        if let Err(error) = validate_request(&request) {
+        if let Err(error) = request.validate() {
             return context.reply(caller, Err(error));
         }
         match request {
@@ -462,51 +458,4 @@ fn answer_query(
         }
         _ => unreachable!("not a query: {request:?}"),
     }
-}
-
-fn validate_request(request: &AuthorityRequest) -> Result<()> {
-    let texts = match request {
-        AuthorityRequest::OpenLease { duration, .. }
-            if !(MIN_LEASE_DURATION..=DEFAULT_LEASE_DURATION).contains(duration) =>
-        {
-            return Err(Error::invalid(format!(
-                "lease duration is out of range: duration={duration:?}, \
-                 min={MIN_LEASE_DURATION:?}, max={DEFAULT_LEASE_DURATION:?}"
-            )));
-        }
-        AuthorityRequest::OpenLease { owner, .. } => vec![
-            ("name", Some(&owner.name)),
-            ("host", Some(&owner.host)),
-            ("release", Some(&owner.version.release)),
-            ("cluster", owner.cluster.as_ref()),
-            ("address", owner.address.as_ref()),
-        ],
-        AuthorityRequest::ListMembership { start: MembershipCursor::Role(role), .. }
-            if role.len() > MAX_NAME_BYTES =>
-        {
-            vec![("start", Some(role))]
-        }
-        AuthorityRequest::WatchMembership { filter, .. }
-        | AuthorityRequest::ListMembership { filter, .. } => vec![
-            ("role_prefix", filter.role_prefix.as_ref()),
-            ("cluster", filter.members.as_ref().and_then(|members| members.cluster.as_ref())),
-        ],
-        AuthorityRequest::Campaign { role, .. } => return validate_name("role", role),
-        AuthorityRequest::ListLeases { leases, .. } if leases.len() > MAX_LISTED_ENTRIES => {
-            return Err(Error::invalid(format!(
-                "too many leases in one request: lease_count={}, limit={MAX_LISTED_ENTRIES}",
-                leases.len()
-            )));
-        }
-        _ => return Ok(()),
-    };
-    for (field, text) in texts {
-        let byte_count = text.map_or(0, String::len);
-        if byte_count > MAX_NAME_BYTES {
-            return Err(Error::invalid(format!(
-                "{field} is too long: byte_count={byte_count}, limit={MAX_NAME_BYTES}"
-            )));
-        }
-    }
-    Ok(())
 }

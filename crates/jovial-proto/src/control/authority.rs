@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use jovial_types::{Epoch, LeaseId, ProcessVersion, Timestamp};
+use jovial_types::limits::MAX_NAME_BYTES;
+use jovial_types::{Epoch, Error, LeaseId, ProcessVersion, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::IdempotencyToken;
+use super::{IdempotencyToken, MAX_LISTED_ENTRIES, validate_name};
 use crate::LeaseToken;
 
 /// The duration of a lease whose owner does not choose one, and the longest allowed.
@@ -52,6 +53,56 @@ pub enum AuthorityRequest {
     /// Returns `Membership`: a further page of a snapshot. It may be newer than the first page, so
     /// the state is consistent only after a `WatchMembership` from that page's version.
     ListMembership { filter: MembershipFilter, start: MembershipCursor },
+}
+
+impl AuthorityRequest {
+    /// Checks the limits of the fields. A client does so too, because a node closes the connection of
+    /// all its leases for a frame that is too large.
+    pub fn validate(&self) -> Result<()> {
+        let texts = match self {
+            Self::OpenLease { duration, .. }
+                if !(MIN_LEASE_DURATION..=DEFAULT_LEASE_DURATION).contains(duration) =>
+            {
+                return Err(Error::invalid(format!(
+                    "lease duration is out of range: duration={duration:?}, \
+                 min={MIN_LEASE_DURATION:?}, max={DEFAULT_LEASE_DURATION:?}"
+                )));
+            }
+            Self::OpenLease { owner, .. } => vec![
+                ("name", Some(&owner.name)),
+                ("host", Some(&owner.host)),
+                ("release", Some(&owner.version.release)),
+                ("cluster", owner.cluster.as_ref()),
+                ("address", owner.address.as_ref()),
+            ],
+            Self::ListMembership { start: MembershipCursor::Role(role), .. }
+                if role.len() > MAX_NAME_BYTES =>
+            {
+                vec![("start", Some(role))]
+            }
+            Self::WatchMembership { filter, .. } | Self::ListMembership { filter, .. } => vec![
+                ("role_prefix", filter.role_prefix.as_ref()),
+                ("cluster", filter.members.as_ref().and_then(|members| members.cluster.as_ref())),
+            ],
+            Self::Campaign { role, .. } => return validate_name("role", role),
+            Self::ListLeases { leases, .. } if leases.len() > MAX_LISTED_ENTRIES => {
+                return Err(Error::invalid(format!(
+                    "too many leases in one request: lease_count={}, limit={MAX_LISTED_ENTRIES}",
+                    leases.len()
+                )));
+            }
+            _ => return Ok(()),
+        };
+        for (field, text) in texts {
+            let byte_count = text.map_or(0, String::len);
+            if byte_count > MAX_NAME_BYTES {
+                return Err(Error::invalid(format!(
+                    "{field} is too long: byte_count={byte_count}, limit={MAX_NAME_BYTES}"
+                )));
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(
