@@ -16,6 +16,7 @@ kind: DaemonSet
 metadata:
   name: jovial-relay
 spec:
+  minReadySeconds: 5
   selector:
     matchLabels: {app: jovial-relay}
   template:

@@ -17,6 +17,9 @@ metadata:
   name: jovial-session
 spec:
   replicas: 2
+  strategy:
+    rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
+  minReadySeconds: 5
   selector:
     matchLabels: {app: jovial-session}
   template:
@@ -33,6 +36,11 @@ spec:
             - configMapRef: {name: jovial}
           ports:
             - {name: http, containerPort: 7481}
+          lifecycle:
+            # New connections arrive until every machine has removed the pod from the Service.
+            preStop:
+              exec:
+                command: [sleep, "5"]
           readinessProbe:
             exec:
               command: [jovial, ready, --service, "127.0.0.1:7481", --timeout=3s]
@@ -54,6 +62,9 @@ metadata:
   name: jovial-controller-c1
 spec:
   replicas: 2
+  strategy:
+    rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
+  minReadySeconds: 5
   selector:
     matchLabels: {app: jovial-controller-c1}
   template:
@@ -91,6 +102,9 @@ metadata:
   name: jovial-worker-c1
 spec:
   replicas: 3
+  strategy:
+    rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
+  minReadySeconds: 5
   selector:
     matchLabels: {app: jovial-worker-c1}
   template:

@@ -37,6 +37,8 @@ spec:
   serviceName: jovial-store
   replicas: 3
   podManagementPolicy: Parallel
+  # A new image replaces one pod at a time. See docs/upgrading.md.
+  updateStrategy: {type: RollingUpdate}
   minReadySeconds: 15
   selector:
     matchLabels: {app: jovial-store}

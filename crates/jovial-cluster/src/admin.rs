@@ -91,17 +91,15 @@ pub async fn initialize_cluster(
 ) -> Result<u64> {
     // 53 bits, which JSON numbers carry exactly.
     let cluster_id = rand::random::<u64>() >> 11;
-    let nodes = try_join_all(addresses.iter().map(async |address| {
+    let answers = try_join_all(addresses.iter().map(async |address| {
         match client.call(address, AdminRequest::PrepareInitialize { cluster_id }).await? {
-            AdminResponse::Prepared(node) => Ok(node),
+            AdminResponse::Prepared(node, version) => Ok((node, version)),
             other => Err(describe_unexpected(address, &other)),
         }
     }))
     .await?;
-    let statuses =
-        try_join_all(addresses.iter().map(|address| client.get_node_status(address))).await?;
-    let cluster_version =
-        statuses.iter().map(|it| it.max_cluster_version).fold(ClusterVersion::LATEST, Ord::min);
+    let (nodes, versions): (_, Vec<_>) = answers.into_iter().unzip();
+    let cluster_version = versions.into_iter().fold(ClusterVersion::LATEST, Ord::min);
     let secret = ClusterSecret(rand::random());
     let request =
         AdminRequest::Initialize(Bootstrap { cluster_id, secret, nodes, floors, cluster_version });

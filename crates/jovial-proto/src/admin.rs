@@ -50,7 +50,8 @@ pub enum AdminResponse {
     Pong,
     Done,
     Groups(Vec<GroupId>),
-    Prepared(NodeAddress),
+    /// With the highest cluster version that the node supports.
+    Prepared(NodeAddress, ClusterVersion),
     NodeStatus(Box<NodeStatus>),
     InstanceId(u64),
     Processes(Vec<ConnectedProcess>),

@@ -35,15 +35,16 @@ impl FormatHistory {
         self.files[self.files.len() - 1].0
     }
 
-    /// Returns `header`, followed by the encoding of `value` in `version`. Panics if that lacks `root`.
+    /// Returns the parts of `header`, followed by the encoding of `value` in `version`. Panics if that lacks `root`.
     pub fn encode(
         &self,
         (root, version): (&str, u32),
-        header: &[u8],
+        header: &[&[u8]],
         value: &impl Serialize,
     ) -> Result<Vec<u8>, ConversionError> {
-        let mut output = Vec::with_capacity(header.len() + get_encoded_size(value));
-        output.extend_from_slice(header);
+        let header_bytes: usize = header.iter().map(|part| part.len()).sum();
+        let mut output = Vec::with_capacity(header_bytes + get_encoded_size(value));
+        header.iter().for_each(|part| output.extend_from_slice(part));
         if version == self.latest_version() {
             postcard::to_io(value, &mut output).expect("the value is serializable");
         } else {

@@ -47,7 +47,8 @@ pub async fn handle_admin_request(
                     own.address
                 )));
             }
-            node.initializer.prepare(&own, cluster_id).map(|()| AdminResponse::Prepared(own))
+            node.initializer.prepare(&own, cluster_id)?;
+            Ok(AdminResponse::Prepared(own, jovial_types::ClusterVersion::LATEST))
         }
         AdminRequest::Initialize(bootstrap) => {
             node.initializer.initialize(&own, bootstrap).map(|()| AdminResponse::Done)

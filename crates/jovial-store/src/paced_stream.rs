@@ -8,20 +8,26 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use jovial_link::CreditWindow;
 use jovial_net::{FrameReader, FrameSender};
+use jovial_storage::{SnapshotOffer, SnapshotProgress};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+/// A frame of a snapshot's connection. The value that parts carry is not converted between versions.
 #[derive(Serialize, Deserialize)]
-struct Part {
-    bytes: Bytes,
-    ends_value: bool,
-    marker: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Answer {
-    Credit { marker: u64 },
+pub enum SnapshotFrame {
+    /// With the header, which the receiver passes to its replica.
+    Offer(Bytes, SnapshotOffer),
+    /// What the receiver already has, or why it refuses.
+    Answer(Result<SnapshotProgress, String>),
+    Part {
+        bytes: Bytes,
+        ends_value: bool,
+        marker: u64,
+    },
+    Credit {
+        marker: u64,
+    },
     Finished,
 }
 
@@ -54,13 +60,17 @@ impl PacedSender {
                 (rest.split_to(max_bytes.min(rest.len())), self.started_at.elapsed());
             self.window.record_chunk(bytes.len());
             let marker = self.window.add_marker(now, true);
-            self.sender.send(&Part { bytes, ends_value: rest.is_empty(), marker })?;
+            self.sender.send(&SnapshotFrame::Part {
+                bytes,
+                ends_value: rest.is_empty(),
+                marker,
+            })?;
         }
         Ok(byte_count)
     }
 
     async fn receive_credit(&mut self) -> Result<()> {
-        let Answer::Credit { marker } = self.reader.receive().await? else {
+        let SnapshotFrame::Credit { marker } = self.reader.receive().await? else {
             bail!("the receiver has finished before the transfer's end");
         };
         self.window.record_acknowledgement(self.started_at.elapsed(), marker);
@@ -80,8 +90,13 @@ impl PacedSender {
 
     /// Waits for the receiver's [`confirm_transfer`].
     pub async fn wait_for_confirmation(mut self) -> Result<()> {
-        while let Answer::Credit { .. } = self.reader.receive().await? {}
-        Ok(())
+        loop {
+            match self.reader.receive().await? {
+                SnapshotFrame::Credit { .. } => {}
+                SnapshotFrame::Finished => return Ok(()),
+                _ => bail!("a frame is neither a credit nor the confirmation"),
+            }
+        }
     }
 }
 
@@ -93,8 +108,12 @@ pub async fn receive_value<T: DeserializeOwned>(
 ) -> Result<T> {
     let mut encoded = Vec::new();
     loop {
-        let Part { bytes, ends_value, marker } = timeout(part_timeout, reader.receive()).await??;
-        sender.send(&Answer::Credit { marker })?;
+        let SnapshotFrame::Part { bytes, ends_value, marker } =
+            timeout(part_timeout, reader.receive()).await??
+        else {
+            bail!("a frame is not a part of a value")
+        };
+        sender.send(&SnapshotFrame::Credit { marker })?;
         encoded.extend_from_slice(&bytes);
         if ends_value {
             return Ok(postcard::from_bytes(&encoded)?);
@@ -103,5 +122,5 @@ pub async fn receive_value<T: DeserializeOwned>(
 }
 
 pub fn confirm_transfer(sender: &FrameSender) -> Result<()> {
-    Ok(sender.send(&Answer::Finished).map(drop)?)
+    Ok(sender.send(&SnapshotFrame::Finished).map(drop)?)
 }

@@ -284,3 +284,20 @@ async fn receive_messages(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jovial_types::schema::Tracer;
+
+    #[test]
+    fn match_the_wire_schema() {
+        use crate::paced_stream::SnapshotFrame;
+        jovial_net::check_wire_schema::<super::PeerFrame, SnapshotFrame>("../jovial-net/schemas");
+    }
+
+    #[test]
+    fn match_the_schema_of_snapshot_chunks() {
+        let tracer = Tracer::default().add_root::<Option<jovial_storage::SnapshotChunk>>("Chunk");
+        tracer.finish().check_file("schema.toml");
+    }
+}

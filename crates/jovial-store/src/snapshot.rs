@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
 use jovial_net::{Connection, Purpose};
-use jovial_storage::{Engine, SnapshotChunk, SnapshotOffer, SnapshotProgress, SnapshotSource};
+use jovial_storage::{Engine, SnapshotChunk, SnapshotSource};
 use jovial_types::{GroupId, NodeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::dialer::Dialer;
-use crate::paced_stream::{PacedSender, confirm_transfer, receive_value};
+use crate::paced_stream::{PacedSender, SnapshotFrame, confirm_transfer, receive_value};
 use crate::plane::PlaneMailboxes;
 
 /// The longest that connecting or the wait for a credit may take.
@@ -29,9 +29,6 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most partitions in transfer to one node. The authority and the catalog never wait.
 const MAX_TRANSFERS_PER_PEER: usize = 4;
-
-/// What the receiver already has, or why it refuses.
-type OfferAnswer = Result<SnapshotProgress, String>;
 
 pub struct SnapshotSender {
     dialer: Arc<Dialer>,
@@ -91,8 +88,10 @@ impl SnapshotSender {
         let (mut reader, sender) = connection.split(usize::MAX);
         let mut offer = source.offer();
         offer.is_optional = is_optional;
-        let mut sent_bytes = sender.send(&(header, offer))?;
-        let answer: OfferAnswer = timeout(STEP_TIMEOUT, reader.receive()).await??;
+        let mut sent_bytes = sender.send(&SnapshotFrame::Offer(header, offer))?;
+        let SnapshotFrame::Answer(answer) = timeout(STEP_TIMEOUT, reader.receive()).await?? else {
+            bail!("the receiver did not answer the offer")
+        };
         source.resume_from(answer.map_err(anyhow::Error::msg)?);
         let mut sender = PacedSender::new(reader, sender);
         loop {
@@ -126,10 +125,13 @@ pub async fn receive_snapshot(
     engine: Arc<Engine>,
 ) -> Result<()> {
     let (mut reader, sender) = connection.split(usize::MAX);
-    let (header, offer): (Bytes, SnapshotOffer) = timeout(STEP_TIMEOUT, reader.receive()).await??;
+    let SnapshotFrame::Offer(header, offer) = timeout(STEP_TIMEOUT, reader.receive()).await??
+    else {
+        bail!("the first frame is not an offer")
+    };
     let sink = spawn_blocking(move || engine.receive_snapshot(offer)).await?;
-    let answer: OfferAnswer = sink.as_ref().map(|it| it.progress()).map_err(ToString::to_string);
-    sender.send(&answer)?;
+    let answer = sink.as_ref().map(|it| it.progress()).map_err(ToString::to_string);
+    sender.send(&SnapshotFrame::Answer(answer))?;
     let mut sink = sink?;
     // The sender's rate limit is shared with its other transfers, so a chunk can take long.
     while let Some(chunk) =

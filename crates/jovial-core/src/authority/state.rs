@@ -139,7 +139,8 @@ impl AuthorityState {
 
     /// Returns the log entry that precedes the membership entry of a forced quorum.
     pub fn encode_bounds(bounds: TimelineBounds) -> Bytes {
-        Command::RaiseCeiling(bounds).encode()
+        // Its effect is the same in every version.
+        Command::RaiseCeiling(bounds).encode_for(jovial_types::ClusterVersion::OLDEST)
     }
 
     /// Applies a log entry. Returns one result for each request in it.

@@ -726,3 +726,21 @@ fn mark_successors_across_upgrade() -> [bool; 2] {
 fn mark_no_collection_of_an_earlier_release_as_a_successor() {
     assert_eq!(mark_successors_across_upgrade(), [false, true]);
 }
+
+#[test]
+fn raise_the_cluster_version_and_never_lower_it() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let (mut follower, outdated) =
+        (catalog.state.view.clone(), catalog.state.view.topology().clone());
+    let version = jovial_types::ClusterVersion(jovial_types::ClusterVersion::LATEST.0 + 1);
+    for requested in [version, jovial_types::ClusterVersion::OLDEST] {
+        catalog.mutate(CatalogMutation::FinalizeUpgrade(requested)).unwrap();
+    }
+    for delta in catalog.state.iter_deltas(follower.version()).unwrap() {
+        assert!(follower.apply_delta(delta));
+    }
+    assert_eq!(follower.topology().get_cluster_version(), version);
+    catalog.apply(Action::RecoverWithTopology(outdated)).unwrap();
+    let restored = CatalogState::decode(&catalog.state.encode()).1;
+    assert_eq!(restored.view.topology().get_cluster_version(), version);
+}

@@ -261,6 +261,8 @@ impl CatalogView {
 
     fn update_topology(&mut self, changes: &Topology) {
         (self.topology.cluster_id, self.topology.version) = (changes.cluster_id, changes.version);
+        self.topology.finalized_version =
+            self.topology.finalized_version.max(changes.finalized_version);
         if !changes.nodes.is_empty() {
             self.topology.nodes = changes.nodes.clone();
         }

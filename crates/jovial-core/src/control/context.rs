@@ -2,9 +2,10 @@
 
 use jovial_proto::control::{Bootstrap, ControlResponse, Topology};
 use jovial_proto::{Rejection, Response};
-use jovial_types::{GroupId, NodeId, Result};
+use jovial_types::{ClusterVersion, GroupId, NodeId, Result};
 use rand_chacha::ChaCha8Rng;
 
+use super::stored::get_cluster_version;
 use super::{ControlMessage, GroupReport, Stored};
 use crate::replica::ReplicaHost;
 use crate::{Caller, Now, Output, PlaneKind};
@@ -16,6 +17,8 @@ pub(crate) struct Context<'a> {
     pub random: &'a mut ChaCha8Rng,
     /// The newest topology that the node knows.
     pub topology: &'a Topology,
+    /// See [`crate::control::write_version`].
+    pub cluster_version: &'a mut ClusterVersion,
     pub bootstrap: Option<&'a Bootstrap>,
     pub outputs: &'a mut Vec<Output>,
 }
@@ -24,7 +27,14 @@ impl<'a> Context<'a> {
     /// Appends `command` to the log of `group`. If that fails, `LeaderLost` follows, and the
     /// proposal is treated like any other whose outcome is unknown.
     pub fn propose(&mut self, group: GroupId, command: &impl Stored) {
-        let _ = self.host.propose(group, command.encode());
+        let data = command.encode_for(*self.cluster_version);
+        self.observe_version(&data);
+        let _ = self.host.propose(group, data);
+    }
+
+    /// Raises the cluster version to that of `data`, which is a log entry or a checkpoint.
+    pub fn observe_version(&mut self, data: &[u8]) {
+        *self.cluster_version = get_cluster_version(data).max(*self.cluster_version);
     }
 
     pub fn get_target_voters(&self, group: GroupId) -> &'a [NodeId] {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::Topology;
-use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Timestamp};
+use jovial_types::{ClusterVersion, CollectionId, GroupId, LeaseId, NodeId, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -50,6 +50,8 @@ pub struct ControlLink {
     read_token: u64,
     timeline: TimelineClient,
     releases: ReleaseSet,
+    /// See [`crate::control::write_version`].
+    cluster_version: ClusterVersion,
     /// At least as new as the topology of `catalog`.
     topology: Topology,
     catalog: CatalogView,
@@ -71,6 +73,7 @@ impl ControlLink {
             read_token: random.random(),
             timeline: TimelineClient::new(config.node, PlaneKind::Data, random.random()),
             releases: ReleaseSet::default(),
+            cluster_version: config.topology.get_cluster_version(),
             topology: config.topology,
             catalog: CatalogView::default(),
             catalog_changes: None,
@@ -103,6 +106,14 @@ impl ControlLink {
     /// may then be older than what a partition has already applied.
     pub fn catalog(&self) -> &CatalogView {
         &self.catalog
+    }
+
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
+    pub(crate) fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = self.cluster_version.max(version);
     }
 
     /// Returns the newest topology, which is known before the catalog is.
@@ -294,6 +305,7 @@ impl ControlLink {
     fn adopt_topology(&mut self, topology: Topology, outputs: &mut Vec<Output>) {
         if topology.version > self.topology.version {
             self.topology = topology.clone();
+            self.raise_cluster_version(topology.get_cluster_version());
             outputs.push(Output::Control(ControlOutput::Topology(topology.clone())));
             let message = ControlMessage::Topology(Box::new(topology));
             message.send(self.node, PlaneKind::Control, outputs);

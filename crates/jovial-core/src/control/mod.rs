@@ -16,6 +16,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 mod upstream;
+pub(crate) mod write_version;
 
 pub(crate) use context::Context;
 pub(crate) use event_log::EventLog;

@@ -9,7 +9,7 @@ use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{
     AuthorityRequest, Bootstrap, ControlRequest, ControlResponse, Topology,
 };
-use jovial_types::{GroupId, NodeId, Timestamp};
+use jovial_types::{ClusterVersion, GroupId, NodeId, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -66,6 +66,7 @@ struct Shared {
     host: ReplicaHost,
     random: ChaCha8Rng,
     topology: Topology,
+    cluster_version: ClusterVersion,
     bootstrap: Option<Bootstrap>,
 }
 
@@ -108,6 +109,7 @@ impl ControlPlane {
                 .with_validator(PAYLOAD_VALIDATOR),
             random,
             topology: Topology::default(),
+            cluster_version: ClusterVersion::OLDEST,
             bootstrap,
         };
         shared.adopt_topology(&topology);
@@ -318,13 +320,23 @@ impl Plane for ControlPlane {
 
 impl Shared {
     fn create_context<'a>(&'a mut self, now: Now, outputs: &'a mut Vec<Output>) -> Context<'a> {
-        let Self { node, host, random, topology, bootstrap } = self;
-        Context { node: *node, now, host, random, topology, bootstrap: bootstrap.as_ref(), outputs }
+        let Self { node, host, random, topology, cluster_version, bootstrap } = self;
+        Context {
+            node: *node,
+            now,
+            host,
+            random,
+            topology,
+            cluster_version,
+            bootstrap: bootstrap.as_ref(),
+            outputs,
+        }
     }
 
     fn adopt_topology(&mut self, topology: &Topology) {
         if topology.version > self.topology.version {
             self.topology = topology.clone();
+            self.cluster_version = self.cluster_version.max(topology.get_cluster_version());
             for placement in topology.groups.iter().filter(|it| !it.group.is_partition()) {
                 self.host.set_target(placement.group, placement.into());
             }
@@ -408,6 +420,11 @@ impl Groups {
     }
 
     fn handle_event(&mut self, context: &mut Context, event: ReplicaEvent) {
+        if let ReplicaEvent::Committed { data, .. }
+        | ReplicaEvent::Restored { state: Some(data), .. } = &event
+        {
+            context.observe_version(data);
+        }
         match event {
             ReplicaEvent::Restored { group, state, .. } => {
                 self.restore_state(context, group, state)
@@ -439,8 +456,8 @@ impl Groups {
             }
             ReplicaEvent::CheckpointDue { group, index } => {
                 let state = match group {
-                    GroupId::AUTHORITY => self.authority.encode(),
-                    _ => self.catalog.encode(),
+                    GroupId::AUTHORITY => self.authority.encode_for(*context.cluster_version),
+                    _ => self.catalog.encode_for(*context.cluster_version),
                 };
                 context.host.checkpoint(group, index, state, context.outputs);
             }

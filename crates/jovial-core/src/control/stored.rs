@@ -4,6 +4,7 @@
 //! version. `schemas/` defines each version, and the files in `golden/` pin the results of its entries.
 
 use bytes::Bytes;
+use jovial_types::ClusterVersion;
 use jovial_types::schema::FormatHistory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -44,6 +45,14 @@ impl StoredVersion {
     pub const CURRENT: Self = Self::V4;
 }
 
+const _: () = assert!(StoredVersion::CURRENT as u8 == ClusterVersion::LATEST.to_stored_version());
+
+/// Returns the cluster version of a log entry or a checkpoint.
+pub(crate) fn get_cluster_version(data: &[u8]) -> ClusterVersion {
+    let version = data.strip_prefix(&MAGIC).and_then(<[u8]>::first);
+    ClusterVersion::from_stored_version(version.copied().unwrap_or(1))
+}
+
 /// A log entry or a checkpoint.
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     type V1: DeserializeOwned + Into<Self>;
@@ -52,11 +61,18 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     /// The names of `V1` and of this type in the schemas.
     const ROOTS: [&str; 2];
 
+    fn encode_for(&self, cluster_version: ClusterVersion) -> Bytes {
+        crate::control::write_version::encode_stored(
+            (Self::FORMAT, Self::ROOTS[1]),
+            &MAGIC,
+            cluster_version,
+            self,
+        )
+    }
+
+    #[cfg(test)]
     fn encode(&self) -> Bytes {
-        let version = StoredVersion::CURRENT as u8;
-        let header = [MAGIC[0], MAGIC[1], version];
-        let encoded = Self::FORMAT.encode((Self::ROOTS[1], version.into()), &header, self);
-        encoded.expect("the latest version has every value").into()
+        self.encode_for(ClusterVersion::LATEST)
     }
 
     /// Panics if `data`, whose checksum is valid, is from a later release. Skipping it would make

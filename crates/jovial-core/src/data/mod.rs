@@ -113,6 +113,7 @@ fn create_context<'a>(
         current_timestamp: timeline.current_timestamp(now),
         published: timeline.published(),
         is_distant: timeline.is_distant(),
+        cluster_version: link.cluster_version(),
         outbox,
         outputs,
     }
@@ -234,6 +235,11 @@ impl DataPlane {
     }
 
     fn handle_replica_event(&mut self, now: Now, event: ReplicaEvent, outputs: &mut Vec<Output>) {
+        if let ReplicaEvent::Committed { data, .. }
+        | ReplicaEvent::Restored { state: Some(data), .. } = &event
+        {
+            self.link.raise_cluster_version(Partition::get_cluster_version(data));
+        }
         match event {
             ReplicaEvent::Restored { group, index, state } => {
                 self.resign_leader(now, group, outputs);
@@ -262,7 +268,7 @@ impl DataPlane {
                 self.replicas.checkpoint(
                     group,
                     index,
-                    self.partitions[&group].state.encode(),
+                    self.partitions[&group].state.encode_for(self.link.cluster_version()),
                     outputs,
                 );
             }

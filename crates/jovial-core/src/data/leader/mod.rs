@@ -50,6 +50,8 @@ pub struct Context<'a> {
     pub published: Timestamp,
     /// Whether a round trip between nodes costs more than packets do.
     pub is_distant: bool,
+    /// See [`crate::control::write_version`].
+    pub cluster_version: jovial_types::ClusterVersion,
     pub outbox: &'a mut Outbox,
     pub outputs: &'a mut Vec<Output>,
 }
