@@ -83,3 +83,19 @@ The prototype predated the rules for quotas, restores and recoveries. Its review
 | `jovial commit --stream` skipped as many lines as the position had, of any input | The token is a digest of the latest line | A digest of all lines, which an input with `--input-position` lacks |
 
 Atomic appends to several sources were left out: they bypass the rules for drops, full disks and partial transactions.
+
+### Pacing
+
+At a round trip of 20 ms, beside `brief.toml`, a stream took 40,000 transactions a second, although its window had room for about 65,000. Each batch
+waited a 32nd of the latency, or 1.5 ms, which Tokio's timer rounds up to whole milliseconds. A batch that leaves transactions in the queue cannot
+grow, so it is now sent at once. That alone gave 62,900 to 63,600 against 39,600 to 40,000, in three alternating runs, and the workload's p99 stayed at 74 ms.
+The same runs lost the figure of `jovial commit` after the change, because the store stopped before its rows were checked.
+
+Upserts still take a read and then a commit, with nothing else in flight: 10,000 five-table transactions a second against 47,000 of plain
+writes, in one run on four busy cores.
+
+### Imports
+
+They keep `_imports`. An import's progress belongs to its table: a restore of that table alone brings it along, and a new table of the same name has none.
+A named stream's position is a collection of its own, so each import would leave one behind, and a restore of the table alone would add the rows again.
+The code that reads `_imports` would also have to stay, for the data and the backups of earlier releases.
