@@ -58,7 +58,7 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
     }
 }
 
-/// Followers track the live sizes too, so that a new leader does not report garbage.
+/// Followers track the live sizes too, so that a new leader reports them at once, and without garbage.
 fn measure_tenants(member: &Member, partitions: &[PartitionStats]) -> TenantBytes {
     let get_priority = |collection| {
         let is_over_quota = member.gate.is_over_storage_quota(collection)?;
@@ -67,7 +67,7 @@ fn measure_tenants(member: &Member, partitions: &[PartitionStats]) -> TenantByte
     let measure = |stats: &PartitionStats| {
         let mut sizes = member.engine.track_live_sizes(stats.partition, get_priority);
         sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
-        stats.is_leader.then(|| (stats.partition, member.gate.sum_quota_bytes(&sizes)))
+        (stats.partition, member.gate.sum_quota_bytes(&sizes))
     };
-    partitions.iter().filter_map(measure).collect()
+    partitions.iter().map(measure).collect()
 }

@@ -5,7 +5,7 @@ mod common;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use common::{Running, TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_cluster::{ReservedPort, Signal};
@@ -147,6 +147,26 @@ fn exit_cleanly_on_sigterm() {
         cluster.wait_until_ready().unwrap();
     }
     assert_eq!(cluster.read_keys("acme/orders"), ["a", "b0", "b1", "b2"]);
+}
+
+#[test]
+fn keep_storage_quota_enforced_while_leaders_change() {
+    let mut cluster = start_with_row();
+    cluster.run(&["tenant", "set-quota", "acme", "--storage", "1B"]);
+    let count_events = |cluster: &TestCluster, text: &str| {
+        let events = cluster.run(&["events", "--limit", "1000"]);
+        events.iter().filter(|event| event["message"].as_str().unwrap().contains(text)).count()
+    };
+    wait_until("the quota's effect", || count_events(&cluster, "over its storage quota") > 0);
+    for index in (0..3).cycle().take(6) {
+        // Each replica measures the tenant, and the catalog evaluates the reports, twice a second.
+        std::thread::sleep(Duration::from_secs(3));
+        cluster.nodes[index].send_signal(Signal::SIGTERM);
+        cluster.nodes[index].wait_for_exit(Instant::now() + TIMEOUT).unwrap();
+        cluster.nodes[index].restart().unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    assert_eq!(count_events(&cluster, "within its storage quota"), 0, "the quota was lifted");
 }
 
 #[test]

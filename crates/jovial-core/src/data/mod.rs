@@ -93,6 +93,8 @@ pub struct DataPlane {
     exports: Exports,
     queue: GatewayQueue<DataRequest>,
     admission: LeaderAdmission,
+    /// Of followers too, so that the first report of a new leader has them.
+    tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     deferral: Deferral,
     is_stopping: bool,
     next_follow_at: Monotonic,
@@ -145,6 +147,7 @@ impl DataPlane {
             queue: GatewayQueue::default(),
             admission: LeaderAdmission::new(config.node, AdmissionLimits::default()),
             deferral: Deferral::default(),
+            tenant_bytes: BTreeMap::new(),
             is_stopping: false,
             next_follow_at: now.monotonic,
             next_check_at: now.monotonic,
@@ -200,7 +203,9 @@ impl DataPlane {
     }
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
-    pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
+    pub fn set_tenant_bytes(&mut self, mut tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
+        self.tenant_bytes = tenant_bytes.clone();
+        tenant_bytes.retain(|id, _| self.partitions.get(id).is_some_and(|it| it.leader.is_some()));
         let catalog = self.link.catalog();
         let led = tenant_bytes.keys().filter_map(|partition| self.partitions.get(partition));
         let staged_bytes = led
@@ -394,7 +399,7 @@ impl DataPlane {
             let replicas = GroupReport::from(&status);
             Some(PartitionReport {
                 replicas,
-                tenant_bytes: self.admission.tenant_bytes.get(id).cloned().unwrap_or_default(),
+                tenant_bytes: self.tenant_bytes.get(id).cloned().unwrap_or_default(),
                 ..report
             })
         });
