@@ -6,7 +6,7 @@ Change capture has one writer whose transactions must commit in order. Waiting f
 trip of 2 ms and 14 at 20 ms, and a replicator of pgbench fell 10 s behind. Sending without waiting reordered 3% of commits
 at 20 ms. The target was 20,000 five-table transactions a second, each at its own timestamp.
 
-The figures in the next three sections are from the prototype. [The port](#the-port-to-060) has its own.
+The figures in the next three sections are from the [prototype](../experiments/unreleased-features/README.md). [The port](#the-port-to-060) has its own.
 
 ## Order
 

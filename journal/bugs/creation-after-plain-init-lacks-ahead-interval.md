@@ -15,7 +15,7 @@
   `refuse_a_time_that_a_replaced_cluster_answered_in_advance_before_any_restore` is expected to fail. A restore that is refused as `already_exists`
   promises to change nothing, so it does not count. The client enforces an interval, so one that resolved the collection before the restore answers until
   it resolves it again: `refuse_a_time_of_a_restored_interval_through_an_earlier_handle` is expected to fail. A check in the partition was not tried.
-- **Also open:** A tester of restores showed that a second backup's intervals miss a collection that was created after the first restore.
+- **Also open:** Exploratory testing of restores showed that a second backup's intervals miss a collection that was created after the first restore.
   `apply_the_intervals_of_a_second_backup_to_a_collection_that_follows_the_first_restore` is expected to fail. Marking every collection that no restore
   published was considered and not built: an interval ends relative to the present, so each repeat of a restore would refuse more times of live collections.
   A collection [from 0.4.0 or earlier](restore-marks-copy-of-earlier-release.md) gets no interval either.

@@ -1,6 +1,6 @@
 # Rows of dropped collections remained
 
-- **Found by:** a tester of backup and restore
+- **Found by:** exploratory testing of backup and restore
 - **Symptom:** Each round of `collection drop` and `restore` added a row per view to `system/views`, and one per import to `TENANT/_imports`. No answer was wrong.
 - **Cause:** Only `view create` and `view drop` retracted the definitions of dropped outputs, and nothing retracts the progress of a dropped table.
 - **Fix:** A restore first repairs the definitions, as those commands do.

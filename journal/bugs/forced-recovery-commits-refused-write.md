@@ -1,6 +1,6 @@
 # A forced recovery committed a refused transaction, and named no table
 
-- **Found by:** a tester of clients' histories
+- **Found by:** exploratory testing of clients' histories
 - **Symptom:** A leader logged a commit and crashed before replicating it. The other two voters refused the resend as `conflict`, or answered
   `GetOutcome` with "not committed", and then lost their disks. After `recover quorum`, latest reads had the row, in 5 of 6 runs. 0.4.0 has it too.
 - **Cause:** The survivor commits its whole log. Only tables that shared a commit with another partition were named.

@@ -1,6 +1,6 @@
 # Sinces and a source's upper decrease across a forced recovery
 
-- **Found by:** a tester of clients' histories
+- **Found by:** exploratory testing of clients' histories
 - **Symptom:** After `recover quorum` from a survivor that was 4 s behind, a view's upper was 4 s lower, and sinces were lower too, in 2 of 2 runs.
   Tables' uppers were not. The manual promised without exception that neither falls. 0.4.0 has it too.
 - **Cause:** The partition keeps the survivor's frontiers, and adds a gap over the lost interval.

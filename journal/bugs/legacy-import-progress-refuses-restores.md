@@ -1,6 +1,6 @@
 # The import progress of 0.4.0 made restores fail
 
-- **Found by:** a tester of restores
+- **Found by:** exploratory testing of restores
 - **Symptom:** A backup with an import of 0.4.0 failed with `already_exists` in a tenant that had any other import, or that an earlier backup had restored.
 - **Cause:** [Saving such progress as data](backup-omits-rows-that-resemble-progress.md) also made the restore compare it with the live `TENANT/_imports`.
 - **Fix:** The comparison ignores rows of that format again. A backup still saves them. Ignoring only the progress of the saved tables would not do:

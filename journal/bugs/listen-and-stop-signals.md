@@ -1,6 +1,6 @@
 # `jovial listen` mishandled stop signals
 
-**Found by** a tester of the clients.
+**Found by** exploratory testing of the clients.
 
 **Symptoms.** SIGTERM before `--until` gave exit code 0, so a script took partial output for the whole. And while its output pipe was full, the command ignored SIGINT and SIGTERM, as did every command that catches them.
 

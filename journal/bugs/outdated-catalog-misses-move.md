@@ -1,6 +1,6 @@
 # A recovery served a partial transaction if the catalog had lost the table's moves too
 
-- **Found by:** a tester of the operator's tools
+- **Found by:** exploratory testing of the operator's tools
 - **Symptom:** A node was replaced. A table then moved away, shared a transaction, and moved back. Its partition and the catalog were both
   rebuilt from the replaced node. `recover quorum` named no table, and a read showed one part of the transaction, in 2 of 2 runs.
 - **Cause:** Only the catalog's `arrival` showed that the copy was outdated. The intact partition in between kept nothing of a table that had left.

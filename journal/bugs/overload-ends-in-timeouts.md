@@ -3,7 +3,7 @@
 [Credits](../flow-control.md) have replaced the mechanisms below, and ended what remained of the bug: a partition that has been silent for 1 s
 gets no more than 16 requests. The tests are now in `crates/jovial-client/src/credits/tests.rs`.
 
-**Found by** the benchmark, and by a tester of limits: far above the peak, commits ended as `indeterminate` or `unavailable` after their whole timeout.
+**Found by** the benchmark, and by exploratory testing of limits: far above the peak, commits ended as `indeterminate` or `unavailable` after their whole timeout.
 
 **Cause.** A client limited its calls only after a node's refusal, but requests also queue in sockets and on starved threads, where no node
 sees them. And a call that had waited in the client was sent even just before its deadline.

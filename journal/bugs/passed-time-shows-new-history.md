@@ -1,6 +1,6 @@
 # A time that a source answered in advance showed its successor
 
-- **Found by:** testers of views and of the Rust client
+- **Found by:** exploratory testing of views and of the Rust client
 - **Symptom:** A source was read ahead of the present, and then re-created, restored or recovered. Once that time had passed, a read
   without a history version returned the new history.
 - **Cause:** The gap that a replacement leaves ends at the present, and nothing recorded how far ahead the old source had been.

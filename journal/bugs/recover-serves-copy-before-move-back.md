@@ -1,6 +1,6 @@
 # A forced partition served a copy from before a table left and returned
 
-**Found by** a tester of recovery.
+**Found by** exploratory testing of recovery.
 
 **Symptoms.** While a voter was down and replaced, a table moved away, shared a transaction with another table, and moved back. All three current disks
 were lost. After a recovery from the replaced voter, both tables were readable, and only one had the transaction.

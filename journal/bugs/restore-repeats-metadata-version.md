@@ -1,6 +1,6 @@
 # A restore under a used name repeated a metadata version
 
-- **Found by:** a tester of the manual and the operator's tools
+- **Found by:** exploratory testing of the manual and the operator's tools
 - **Symptom:** `staging/orders` had version 1 and was dropped. `restore --as staging`, or a restore of another cluster's backup, gave the
   name version 1 with other metadata. A commit and a `set-metadata` that required the old version succeeded.
 - **Cause:** The restore sent the saved version whatever had the name before. It considered a predecessor only for a source's times.

@@ -1,6 +1,6 @@
 # A short gap in a source became a long one in its view
 
-- **Found by:** a tester of views
+- **Found by:** exploratory testing of views
 - **Symptom:** A source skipped 1 ms during a worker's outage of 10 s. The view was then `compacted` for seconds on both sides.
 - **Cause:** A listen's poll covered the whole backlog, and was refused if any of it was in a gap, so the view stopped before the
   gap. It was then recomputed at the latest timestamp, and not at the gap's end.
@@ -12,6 +12,6 @@
 - **Open:** Skipping the times between two gaps breaks the promise that a worker's crash loses no timestamp. They are refused, never wrong.
   `compute_time_between_two_gaps_of_one_backlog`, `match_inputs_around_every_gap_of_a_backlog` and the two tests of
   `check_end_of_extended_gap` are expected to fail.
-- **Attempt:** In `1fa34f1`, a listen could cross a gap, so that the view kept its state. It was reverted, since a tester found three hangs in it:
+- **Attempt:** In `1fa34f1`, a listen could cross a gap, so that the view kept its state. It was reverted, since exploratory testing found three hangs in it:
   a view rebuilt itself while a gap ended in the future, never caught up if gaps began at another input's updates, and stopped at 1,024 gaps
   within its retention.

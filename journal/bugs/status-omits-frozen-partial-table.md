@@ -1,6 +1,6 @@
 # `jovial status` omitted a partial table whose move was being undone
 
-- **Found by** a tester of recoveries, once in 19.
+- **Found by** exploratory testing of recoveries, once in 19.
 - **Symptom.** Directly after `recover quorum` had named a table, the status was healthy and did not list it. That lasted for up to a second.
 - **Cause.** The status skipped frozen copies. When a recovery loses an import, the only copy is frozen until its origin has applied the undone move.
 - **Fix.** A partition also lists a frozen partial table whose destination has lost an interval since the freeze. The client removes duplicate names.
