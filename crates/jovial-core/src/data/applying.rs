@@ -85,6 +85,9 @@ impl DataPlane {
         }
         let replica = self.partitions.get_mut(&group).expect("the replica was found above");
         if let Some(leader) = &mut replica.leader {
+            let (state, applied) =
+                ((self.link.catalog(), &replica.state), entry.commands.iter().zip(&results));
+            self.admission.debit_entry(now.monotonic, state, applied, &effects);
             let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
             leader.proposals.answer_entry(
                 &mut context,

@@ -518,7 +518,7 @@ impl Plane for DataPlane {
                 leader_deadline,
                 announcer_deadline,
                 hedge_at.unwrap_or(Monotonic::MAX),
-                self.admission.quotas.get_send_time().unwrap_or(Monotonic::MAX),
+                self.admission.write_rates.get_send_time().unwrap_or(Monotonic::MAX),
                 self.link.send_messages(now, outputs),
                 self.next_check_at,
                 self.next_follow_at,

@@ -50,16 +50,16 @@ impl DataPlane {
             }
             DataMessage::WriteCharges { sent_at, charges } => {
                 let delay = self.link.timeline().current_timestamp(now).duration_since(sent_at);
-                let quotas = &mut self.admission.quotas;
-                quotas.follow_catalog(self.link.catalog());
-                quotas.add_charges(now.monotonic.saturating_sub(delay), from, &charges);
+                let rates = &mut self.admission.write_rates;
+                rates.follow_catalog(now.monotonic, self.link.catalog());
+                rates.add_charges(now.monotonic, delay, from, &charges);
             }
         }
     }
 
     /// Tells the other nodes what this one has charged to tenants' write rates, if that is due.
     fn send_write_charges(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        let Some(charges) = self.admission.quotas.take_charges(now.monotonic) else { return };
+        let Some(charges) = self.admission.write_rates.take_charges(now.monotonic) else { return };
         let sent_at = self.link.timeline().current_timestamp(now);
         for node in self.link.catalog().topology().nodes.iter().filter(|it| it.id != self.node) {
             let message = DataMessage::WriteCharges { sent_at, charges: charges.clone() };

@@ -214,8 +214,6 @@ impl DataPlane {
     pub(super) fn record_answer(&mut self, now: Monotonic, outgoing: &Outgoing) {
         match outgoing {
             Outgoing::Reply(caller, result) => {
-                let may_have_effect = matches!(result, Ok(_) | Err(Rejection::Unknown));
-                self.admission.quotas.settle_charges(now, *caller, may_have_effect);
                 self.release_credits(now, *caller, result);
                 self.deferral.record_reply(now, *caller);
             }
@@ -484,7 +482,6 @@ impl DataPlane {
                 });
             }
         }
-        // It charges the write rate, so it follows the checks after which the client sends again.
         let admission = self.admission.admit_request(
             now.monotonic,
             self.link.catalog(),

@@ -44,11 +44,11 @@ impl WrittenRows<'_> {
 }
 
 impl<'a> Touch<'a> {
-    fn new(collection: CollectionId, access: Access, row_bytes: usize) -> Self {
+    pub fn new(collection: CollectionId, access: Access, row_bytes: usize) -> Self {
         Self { collection, access, row_bytes, rows: WrittenRows::None }
     }
 
-    fn from_rows(collection: CollectionId, rows: &'a Rows) -> Self {
+    pub fn from_rows(collection: CollectionId, rows: &'a Rows) -> Self {
         let touch = Self::new(collection, Access::Write, rows.byte_count());
         Self { rows: WrittenRows::Table(rows), ..touch }
     }

@@ -18,6 +18,7 @@ mod queue;
 mod quotas;
 mod signature;
 mod tenants;
+mod write_rates;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -44,10 +45,11 @@ pub use self::grants::Grant;
 pub(crate) use self::leader_admission::LeaderAdmission;
 use self::masking::CollectionMask;
 pub(crate) use self::queue::{GatewayQueue, Ticket};
-pub use self::quotas::{TenantBytes, WriteCharge};
+pub use self::quotas::TenantBytes;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
+pub use self::write_rates::WriteCharge;
 use crate::ConnectionId;
 use crate::catalog::CatalogDelta;
 

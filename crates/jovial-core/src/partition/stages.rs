@@ -205,6 +205,10 @@ impl Partition {
         stages.map(|stage| (stage.collection, stage.byte_count))
     }
 
+    pub fn get_stage_collection(&self, id: StageId) -> Option<CollectionId> {
+        self.stages.stages.get(&id).map(|stage| stage.collection)
+    }
+
     /// Iterates over the collection of each unclaimed stage of `lease`.
     pub fn iter_staged_collections(&self, lease: LeaseId) -> impl Iterator<Item = CollectionId> {
         self.stages.iter_collections(lease)

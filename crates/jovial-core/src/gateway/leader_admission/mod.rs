@@ -10,23 +10,37 @@ use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::{Error, GroupId, NodeId, Result};
 use rustc_hash::FxHashMap;
 
-use super::access_set::{AccessSet, Touch, try_visit_part};
+use super::access_set::{AccessSet, Touch, WrittenRows, try_visit_part};
 use super::admission::{Admission, AdmissionLimits, Permit, get_connection_key};
+use super::authorization::Access;
 use super::charge::{
     REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_charge, get_part_charge,
     measure_encoded_bytes,
 };
 use super::disk_reserve::{DiskReserve, find_exemption};
 use super::grants::{GrantController, Work};
-use super::quotas::{Quotas, TenantBytes, WriteRole};
+use super::quotas::{StorageQuotas, TenantBytes};
+use super::write_rates::WriteRates;
 use crate::catalog::CatalogView;
-use crate::partition::{Transaction, TransactionId};
+use crate::partition::{Applied, Command, Effect, Partition, Transaction, TransactionId, Vote};
+use crate::storage::StorageCommand;
 use crate::{Caller, Monotonic};
 
 /// A part whose vote has not been sent after this long has probably lost its leader.
 const PART_TIMEOUT: Duration = Duration::from_secs(2);
 
 type PartId = (TransactionId, GroupId);
+
+/// What a node does with the rows that it admits.
+#[derive(Clone, Copy)]
+enum WriteRole<'a> {
+    /// It leads the only partition of the request.
+    Leader(Caller, &'a DataRequest),
+    /// It checks the write rate for all parts of a transaction, which thus pass it together.
+    Coordinator(Caller),
+    /// It leads one of those parts.
+    Participant,
+}
 
 /// A request or a part that this node has admitted and not answered.
 struct Admitted {
@@ -40,7 +54,8 @@ struct Admitted {
 pub struct LeaderAdmission {
     node: NodeId,
     admission: Admission,
-    pub quotas: Quotas,
+    pub quotas: StorageQuotas,
+    pub write_rates: WriteRates,
     pub grants: GrantController,
     pub tenant_bytes: TenantBytes,
     /// The error that new rows get while the node's storage cannot take them.
@@ -60,7 +75,8 @@ impl LeaderAdmission {
         Self {
             node,
             admission: Admission::new(limits.max_bytes),
-            quotas: Quotas::default(),
+            quotas: StorageQuotas::default(),
+            write_rates: WriteRates::default(),
             grants: GrantController::new(limits.max_cost),
             tenant_bytes: TenantBytes::new(),
             storage_refusal: None,
@@ -91,11 +107,11 @@ impl LeaderAdmission {
             DataRequest::Commit { attempt, parts } if parts.len() > 1 => Some(attempt.into()),
             _ => None,
         };
-        if !is_deferrable && self.must_check_rows(catalog) {
+        if !is_deferrable && self.must_check_rows(now, catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
             let role = match coordinated {
-                Some(_) => WriteRole::Coordinator(caller, request),
+                Some(_) => WriteRole::Coordinator(caller),
                 None => WriteRole::Leader(caller, request),
             };
             self.check_rows(now, catalog, &touches, role)?;
@@ -106,8 +122,6 @@ impl LeaderAdmission {
         let work = charge.map(|charge| self.grants.begin_work(now, gateway, charge));
         if let Some(replaced) = self.requests.insert(caller, Admitted { permit, work, deadline }) {
             self.finish_work(now, replaced, false);
-            // The request id was reused, so an answer does not tell which request had no effect.
-            self.quotas.settle_charges(now, caller, true);
         }
         Ok(())
     }
@@ -134,7 +148,7 @@ impl LeaderAdmission {
         // A process has one lease, which here stands for its connection.
         let (key, byte_count) = (!id.lease.0, part_bytes + REQUEST_OVERHEAD_BYTES);
         let permit = self.admission.admit_excluding(key, byte_count, &self.list_permits(id))?;
-        if self.must_check_rows(catalog) {
+        if self.must_check_rows(now, catalog) {
             let mut touches = Vec::new();
             try_visit_part(part, &mut |touch| collect_rows(&mut touches, touch))?;
             self.check_rows(now, catalog, &touches, WriteRole::Participant)?;
@@ -155,8 +169,9 @@ impl LeaderAdmission {
         parts.map(|(_, part)| part).chain(coordinator).map(|it| &it.permit).collect()
     }
 
-    fn must_check_rows(&mut self, catalog: &CatalogView) -> bool {
-        self.quotas.follow_catalog(catalog) || self.storage_refusal.is_some()
+    fn must_check_rows(&mut self, now: Monotonic, catalog: &CatalogView) -> bool {
+        self.quotas.follow_catalog(catalog) | self.write_rates.follow_catalog(now, catalog)
+            || self.storage_refusal.is_some()
     }
 
     fn check_rows(
@@ -173,9 +188,69 @@ impl LeaderAdmission {
             }
             WriteRole::Participant => false,
         };
-        match &self.storage_refusal {
-            Some(error) if !touches.is_empty() && !is_exempt() => Err(error.clone()),
-            _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, role),
+        if let Some(error) =
+            self.storage_refusal.as_ref().filter(|_| !touches.is_empty() && !is_exempt())
+        {
+            return Err(error.clone());
+        }
+        let is_coordinator = matches!(role, WriteRole::Coordinator(_));
+        let remaining =
+            self.quotas.check_rows(catalog, &self.tenant_bytes, touches, is_coordinator)?;
+        if let WriteRole::Leader(caller, _) | WriteRole::Coordinator(caller) = role {
+            self.write_rates.admit_rows(now, catalog, (caller, is_coordinator), touches)?;
+        }
+        self.quotas.use_allowances(remaining);
+        Ok(())
+    }
+
+    /// Debits the write rates for an entry that this node has applied to `partition` as its leader.
+    pub fn debit_entry<'a>(
+        &mut self,
+        now: Monotonic,
+        (catalog, partition): (&CatalogView, &Partition),
+        results: impl Iterator<Item = (&'a Command, &'a Applied)>,
+        effects: &[Effect],
+    ) {
+        if !self.write_rates.follow_catalog(now, catalog) {
+            return;
+        }
+        let mut debit = |touch: Touch<'_>| self.write_rates.debit_rows(now, catalog, &touch);
+        for effect in effects {
+            match effect {
+                // The rows of a collection that is moving here were paid for.
+                Effect::Storage(StorageCommand::Write { collection, rows, .. })
+                    if catalog
+                        .get_collection(*collection)
+                        .is_some_and(|it| it.moving_to.is_none())
+                        || partition.get_served(*collection).is_ok() =>
+                {
+                    debit(Touch::from_rows(*collection, rows))
+                }
+                Effect::Storage(StorageCommand::Stage { stage, rows, .. }) => {
+                    let collection = partition.get_stage_collection(*stage);
+                    collection.into_iter().for_each(|id| debit(Touch::from_rows(id, rows)));
+                }
+                _ => {}
+            }
+        }
+        // Metadata and the states of streams have no effect on the storage engine.
+        for result in results {
+            match result {
+                (
+                    Command::Mutate(_, Mutation::SetMetadata { collection, metadata, .. }),
+                    Applied::Outcome(Ok(_)),
+                ) => debit(Touch::new(*collection, Access::Write, metadata.len())),
+                (
+                    Command::Transaction(transaction),
+                    Applied::Outcome(Ok(_)) | Applied::Vote(Vote::Yes { .. }),
+                ) => {
+                    let Ok(()) = try_visit_part(&transaction.part, &mut |touch| {
+                        matches!(touch.rows, WrittenRows::StreamState).then(|| debit(touch));
+                        Ok::<_, std::convert::Infallible>(())
+                    });
+                }
+                _ => {}
+            }
         }
     }
 
@@ -191,6 +266,7 @@ impl LeaderAdmission {
         caller: Caller,
         is_logged: bool,
     ) -> Option<Permit> {
+        self.write_rates.release_rows(now, caller, is_logged);
         self.requests.remove(&caller).map(|request| self.finish_work(now, request, is_logged))
     }
 
@@ -200,8 +276,7 @@ impl LeaderAdmission {
 
     pub fn check_timeouts(&mut self, now: Monotonic, catalog: &CatalogView) {
         // A raised write rate also applies to an idle tenant's debt.
-        self.quotas.follow_catalog(catalog);
-        self.quotas.apply_debt_factors(now);
+        self.write_rates.follow_catalog(now, catalog);
         self.coordinated.retain(|_, caller| self.requests.contains_key(caller));
         for (_, part) in self.parts.extract_if(.., |_, part| now >= part.deadline) {
             part.work.into_iter().for_each(|work| self.grants.finish_work(now, work, true));
@@ -215,4 +290,4 @@ fn collect_rows<'a>(touches: &mut Vec<Touch<'a>>, touch: Touch<'a>) -> Result<()
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
