@@ -156,12 +156,16 @@ impl GrantController {
         self.grant
     }
 
-    /// `finish_work` must follow.
-    pub fn begin_work(&mut self, now: Monotonic, gateway: NodeId, charge: Charge) -> Work {
+    /// `finish_work` must follow if it returns work.
+    pub fn begin_work(&mut self, now: Monotonic, gateway: NodeId, charge: Charge) -> Option<Work> {
         let (load, class) = (self.gateways.entry(gateway).or_default(), charge.flow.class);
         let index = usize::from(class.is_bulk());
-        load.in_flight[index] += charge.cost;
-        (load.peak[index], load.used_at) = (load.peak[index].max(load.in_flight[index]), now);
+        (load.peak[index], load.used_at) =
+            (load.peak[index].max(load.in_flight[index] + charge.cost), now);
+        // A read is in flight only while it waits for its timestamp, which is no load.
+        let is_read = matches!(class, WorkClass::Read | WorkClass::Scan | WorkClass::Listen);
+        let held_cost = if is_read { 0 } else { charge.cost };
+        load.in_flight[index] += held_cost;
         self.interval.bulk_cost += u64::from(class.is_bulk()) * charge.cost;
         if matches!(class, WorkClass::Write | WorkClass::BulkWrite) {
             let (tenant, lead) = &mut self.vote;
@@ -181,8 +185,8 @@ impl GrantController {
         let min_total = self.get_min_total();
         let is_unloaded = self.in_flight[0] < min_total * self.gateways.len() as u64
             && (self.in_flight[1] == 0 || self.grant.total <= min_total);
-        self.in_flight[index] += charge.cost;
-        Work { gateway, charge, admitted_at: now, is_unloaded }
+        self.in_flight[index] += held_cost;
+        (!is_read).then_some(Work { gateway, charge, admitted_at: now, is_unloaded })
     }
 
     fn get_min_total(&self) -> u64 {

@@ -44,7 +44,7 @@ impl Model {
         let charge = Charge { flow: Flow { class, key }, cost };
         self.busy_until =
             self.busy_until.max(self.now) + STEP * cost as u32 / self.cost_per_step as u32;
-        let work = self.controller.begin_work(self.now, NodeId(1), charge);
+        let work = self.controller.begin_work(self.now, NodeId(1), charge).unwrap();
         self.in_flight.push_back((self.busy_until + self.delay, work));
         self.busy_until + self.delay - self.now
     }
@@ -138,7 +138,7 @@ fn limit_dominant_tenant_for_writes_that_node_only_forwards() {
         let mut controller = GrantController::new(Grant::default().total);
         let charge = Charge { flow: Flow { class: WorkClass::Write, key: 1 }, cost: 500 };
         for now in (0..4).map(|index| UPDATE_INTERVAL * index) {
-            let work = controller.begin_work(now, NodeId(1), charge);
+            let work = controller.begin_work(now, NodeId(1), charge).unwrap();
             controller.finish_work(now + 2 * STEP, work, true);
             controller.record_forwarded_write(2, Duration::from_millis(forwarded_latency_ms));
             controller.update_grant(now + UPDATE_INTERVAL, Duration::ZERO);

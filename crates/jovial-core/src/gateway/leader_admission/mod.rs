@@ -45,7 +45,7 @@ enum WriteRole<'a> {
 /// A request or a part that this node has admitted and not answered.
 struct Admitted {
     permit: Permit,
-    /// `None` if it is free, or if this node only coordinates it.
+    /// `None` if it is free or a read, or if this node only coordinates it.
     work: Option<Work>,
     /// When the client stops waiting for a request, or when a part is forgotten.
     deadline: Monotonic,
@@ -119,7 +119,7 @@ impl LeaderAdmission {
         self.coordinated.extend(coordinated.map(|id| (id, caller)));
         let gateway = caller.gateway.unwrap_or(self.node);
         let charge = charge.filter(|_| coordinated.is_none());
-        let work = charge.map(|charge| self.grants.begin_work(now, gateway, charge));
+        let work = charge.and_then(|charge| self.grants.begin_work(now, gateway, charge));
         if let Some(replaced) = self.requests.insert(caller, Admitted { permit, work, deadline }) {
             self.finish_work(now, replaced, false);
         }
@@ -153,7 +153,7 @@ impl LeaderAdmission {
             try_visit_part(part, &mut |touch| collect_rows(&mut touches, touch))?;
             self.check_rows(now, catalog, &touches, WriteRole::Participant)?;
         }
-        let work = Some(self.grants.begin_work(now, gateway, charge));
+        let work = self.grants.begin_work(now, gateway, charge);
         self.parts
             .insert((id, part.partition), Admitted { permit, work, deadline: now + PART_TIMEOUT });
         Ok(())

@@ -21,6 +21,10 @@ use crate::{Caller, Monotonic};
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A listen has its credits for this long, since it costs nothing while it waits for updates.
 const LISTEN_DURATION: Duration = Duration::from_millis(20);
+/// A read may wait for its timestamp, at no cost. So it has at most this many credits, for this
+/// long, and all reads together at most half of the total. Its whole cost counts in the queue.
+const MAX_READ_COST: u64 = 32;
+const MAX_READ_DURATION: Duration = Duration::from_millis(100);
 
 /// The credits of one request.
 pub struct Ticket {
@@ -45,6 +49,11 @@ impl Ticket {
         }
     }
 
+    fn has_expired(&self, now: Monotonic) -> bool {
+        let is_read = matches!(self.flow.class, WorkClass::Read | WorkClass::Scan);
+        now >= self.deadline || is_read && now >= self.started_at + MAX_READ_DURATION
+    }
+
     pub fn add_cost(&mut self, leader: NodeId, cost: u64) {
         match self.costs.binary_search_by_key(&leader, |(node, _)| *node) {
             Ok(index) => self.costs[index].1 += cost,
@@ -66,6 +75,8 @@ struct Usage {
     grant: Grant,
     /// Of the classes that `Grant::total` limits.
     total: u64,
+    /// The part of `total` that key-range reads have.
+    reads: u64,
     bulk_writes: u64,
     /// Has no zero.
     by_flow: FxHashMap<Flow, u64>,
@@ -77,6 +88,7 @@ impl Usage {
         match flow.class {
             WorkClass::BulkWrite => self.bulk_writes < self.grant.bulk,
             WorkClass::Scan | WorkClass::Listen => used < self.grant.bulk,
+            WorkClass::Read if 2 * self.reads >= self.grant.total => false,
             // A flow whose requests wait, as for a key or a timestamp, leaves credits for the others.
             _ => {
                 used + self.total < self.grant.total && 2 * used < self.total + self.grant.dominant
@@ -84,25 +96,28 @@ impl Usage {
         }
     }
 
-    fn get_class_cost(&mut self, class: WorkClass) -> Option<&mut u64> {
-        match class {
-            WorkClass::BulkWrite => Some(&mut self.bulk_writes),
-            _ => (!class.is_bulk()).then_some(&mut self.total),
+    /// Applies `update` to each sum that a charge counts in, and to the cost that it counts as.
+    fn update_sums(&mut self, Charge { flow, cost }: Charge, update: impl Fn(&mut u64, u64)) {
+        let cost = if flow.class == WorkClass::Read { cost.min(MAX_READ_COST) } else { cost };
+        for (sum, is_counted) in [
+            (self.by_flow.entry(flow).or_default(), true),
+            (&mut self.total, !flow.class.is_bulk()),
+            (&mut self.reads, flow.class == WorkClass::Read),
+            (&mut self.bulk_writes, flow.class == WorkClass::BulkWrite),
+        ] {
+            is_counted.then(|| update(sum, cost));
         }
     }
 
-    fn add_charge(&mut self, Charge { flow, cost }: Charge) {
-        *self.by_flow.entry(flow).or_default() += cost;
-        self.get_class_cost(flow.class).into_iter().for_each(|total| *total += cost);
+    fn add_charge(&mut self, charge: Charge) {
+        self.update_sums(charge, |sum, cost| *sum += cost);
     }
 
-    fn remove_charge(&mut self, Charge { flow, cost }: Charge) {
-        let used = self.by_flow.get_mut(&flow).expect("the charge was added");
-        *used -= cost;
-        if *used == 0 {
-            self.by_flow.remove(&flow);
+    fn remove_charge(&mut self, charge: Charge) {
+        self.update_sums(charge, |sum, cost| *sum -= cost);
+        if self.by_flow[&charge.flow] == 0 {
+            self.by_flow.remove(&charge.flow);
         }
-        self.get_class_cost(flow.class).into_iter().for_each(|total| *total -= cost);
     }
 }
 
@@ -232,10 +247,11 @@ impl<T> GatewayQueue<T> {
     }
 
     /// Removes the requests that have waited too long, and returns each with the leader that it waited for.
-    /// Also ends the grants that were not repeated, and takes back the credits of requests past their deadlines.
+    /// Also ends the grants that were not repeated, and takes back the credits of overdue requests and of waiting reads.
     pub fn take_expired(&mut self, now: Monotonic) -> Vec<(Caller, NodeId)> {
         if self.count_waiters() > 0 {
-            for (_, ticket) in Vec::from_iter(self.tickets.extract_if(|_, it| now >= it.deadline)) {
+            for (_, ticket) in Vec::from_iter(self.tickets.extract_if(|_, it| it.has_expired(now)))
+            {
                 self.return_credits(&ticket);
             }
         }

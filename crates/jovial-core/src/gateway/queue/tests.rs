@@ -56,7 +56,12 @@ impl Fixture {
     fn assert_idle(&self) {
         assert!(self.queue.tickets.is_empty() && self.queue.count_waiters() == 0);
         for LeaderQueue { usage, .. } in self.queue.leaders.values() {
-            assert!(usage.total == 0 && usage.bulk_writes == 0 && usage.by_flow.is_empty());
+            assert!(
+                usage.total == 0
+                    && usage.reads == 0
+                    && usage.bulk_writes == 0
+                    && usage.by_flow.is_empty()
+            );
         }
     }
 }
@@ -135,6 +140,18 @@ fn take_back_credits_of_requests_past_their_deadline() {
     assert_eq!(fixture.submit_writes(1, &[1], 46).len(), 45);
     assert_eq!(fixture.queue.take_expired(NOW + TIMEOUT).len(), 1);
     fixture.assert_idle();
+}
+
+#[test]
+fn leave_credits_for_writes_beside_reads_that_wait_for_their_timestamp() {
+    let mut fixture = Fixture::new(GRANT);
+    let submit = |tenant| fixture.submit_requests((WorkClass::Read, tenant), (&[1], 2000), 1);
+    assert_eq!((1..=24).flat_map(submit).count(), 2);
+    assert_eq!(fixture.submit_writes(25, &[1], 13).len(), 13);
+    assert_eq!(fixture.submit_requests((WorkClass::Read, 25), (&[1], 2), 1), []);
+    let now = NOW + MAX_READ_DURATION;
+    assert_eq!(fixture.queue.take_expired(now), []);
+    assert_eq!(fixture.queue.pop_request(now).unwrap().1, 25);
 }
 
 #[test]
