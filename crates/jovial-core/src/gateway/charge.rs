@@ -70,6 +70,9 @@ pub fn get_charge(
         (_, DataRequest::Commit { parts, .. }) => parts[0].writes.len().max(1) + byte_cost,
         _ => 1 + byte_cost,
     };
+    // The later pages of a listen read rows, as those of a scan do.
+    let has_cursor = matches!(request, DataRequest::Read(read) if read.query.cursor.is_some());
+    let class = if has_cursor && class == WorkClass::Listen { WorkClass::Scan } else { class };
     let key = match class {
         WorkClass::Maintenance => connection_key,
         _ => get_tenant_key(catalog, AccessSet(request).try_visit(|it| Err(it.collection)).err()),

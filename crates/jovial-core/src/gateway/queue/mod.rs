@@ -21,6 +21,9 @@ use crate::{Caller, Monotonic};
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A listen has its credits for this long, since it costs nothing while it waits for updates.
 const LISTEN_DURATION: Duration = Duration::from_millis(20);
+/// With `LISTEN_DURATION`, this is about 250,000 targets a second. Polls repeat as fast as they may, so
+/// without it they would always use up the delay that `Grant::bulk` allows.
+const MAX_LISTEN_COST: u64 = 160;
 /// A read may wait for its timestamp, at no cost. So it has at most this many credits, for this
 /// long, and all reads together at most half of the total. Its whole cost counts in the queue.
 const MAX_READ_COST: u64 = 32;
@@ -87,7 +90,8 @@ impl Usage {
         let used = self.by_flow.get(&flow).copied().unwrap_or(0);
         match flow.class {
             WorkClass::BulkWrite => self.bulk_writes < self.grant.bulk,
-            WorkClass::Scan | WorkClass::Listen => used < self.grant.bulk,
+            WorkClass::Scan => used < self.grant.bulk,
+            WorkClass::Listen => used < self.grant.bulk.min(MAX_LISTEN_COST),
             WorkClass::Read if 2 * self.reads >= self.grant.total => false,
             // A flow whose requests wait, as for a key or a timestamp, leaves credits for the others.
             _ => {

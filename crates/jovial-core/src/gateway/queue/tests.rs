@@ -162,6 +162,12 @@ fn end_grant_that_is_not_repeated() {
 }
 
 #[test]
+fn limit_wide_listens_under_default_grant() {
+    let mut fixture = Fixture::new(Grant::default());
+    assert_eq!(fixture.submit_requests((WorkClass::Listen, 1), (&[1], 32), 100).len(), 5);
+}
+
+#[test]
 fn start_every_wide_listen_once_in_each_round() {
     let mut fixture = Fixture::new(GRANT);
     let started = fixture.submit_requests((WorkClass::Listen, 1), (&[1], 125), 100);
