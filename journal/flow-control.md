@@ -1,0 +1,76 @@
+# Flow control with credits
+
+## Problem
+
+Three nodes on one core ran at 60% of their peak. Five times that load for 10 s cut goodput to 3% of the peak, and a minute later it had not
+recovered. Ablations showed three causes: nothing bounded a process's calls in flight, leaders refused what had already crossed the link that carries
+Raft, and nodes worked for callers that had gone. The client had a window for each tenant, partition and class, so thousands of them retried
+independently. It inferred overload from refusals, slow successes, timeouts, silence and its own scheduler.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where requests wait | At the leader, as in CockroachDB's work queue | Not built. A waiting part holds back its other tables and starts recovery, and a follower's reply cannot report the leader's wait |
+| | At the gateway, with credits from the leader | Chosen. A refusal there is definite, and costs no link |
+| What a leader grants | A rate, as FoundationDB's ratekeeper does | Not built. A rate that follows the measured one stays low after each hiccup, while a window has slack and is self-clocking |
+| | A cost in flight, equal for all gateways | Chosen. The leader keeps three numbers, and sends nothing while it keeps up |
+| Who measures | Each gateway | Not built. With 48 nodes a pair has few samples, and the gateway of a bulk load sees no other tenant of its leader |
+| What a client gets | A count of credits from its gateway | Not built. The gateway sees neither the sockets nor the client's CPU, would count long polls, and needs state for each client |
+| | The service time of each response | Chosen. The rest of the latency is queueing wherever it was, so one signal replaced three detectors |
+
+One window for all of a client's calls had been rejected before, because a failed partition would fill it. A send now starts only while its tenant and
+its partitions together have fewer in flight than are free.
+
+## What failed
+
+| First version | Symptom | Change |
+|---|---|---|
+| The base latency was the lowest of the last 10 s | In a model without noise it rose with the queue, to 225 ms on a node of 2 ms | It rises only with samples at the least load |
+| The window shrank by the ratio of allowed to measured delay | With a service time of 300 ms it fell below the bandwidth times the delay, and 212 of 18,000 calls were refused at 90% load | Little's law on the whole latency |
+| Answers from before a reduction were ignored | That hid the slowest. In the simulated burst windows stayed at 30 to 60, the p99 was still 1.2 to 1.8 s after 20 s, and 21 to 48 commits were `indeterminate` | A reduction is relative to the window at the send. The p99 is normal after 7 s, and none is `indeterminate` |
+| Only a flow's own queue refused calls | 3,000 small flows each stayed below the least length, so calls waited until their timeout | The wait is also estimated from the whole queue |
+| Any silence of 200 ms excused twice the queue | The allowance grew with the overload: 13 s of backlog | Only the calls of the silence count, and the allowance decays |
+| A read kept its credits while it waited for a source | Wide reads of stalled sources stalled other tenants for 500 ms on an idle store | At most 32 credits, for 100 ms, and half of the total |
+| Wide listens had only the bulk limit | They used up the delay that it allows: other tenants' mean commit rose from 4 ms to 9-14, against 6-10 in 0.5.0 | The former rate is a ceiling again |
+
+The last two changes have unit tests, and were not measured on a cluster.
+
+## Measurements
+
+All are with TLS on a 32-core machine whose load average was 50 to 220 from builds, so small differences mean nothing. Each is one run unless it lists more.
+The burst runs have three nodes on one core, 90 client processes, 2,000 sources and no scans. The peak of 0.5.0 was calibrated at 8,149 table writes a
+second under that noise, and is 16,463 on a quieter machine. Later runs assume 12,000. The timeout is 30 s, and refusals are retried.
+
+| Run | 0.5.0 | With credits |
+|---|---|---|
+| 60% of 8,149, and five times that for 10 s | 29% of the peak in the burst, then 7 a second. 64,052 `indeterminate`. No recovery in 59 s | At least 13,400 a second in every 5 s. No failure. The p99 is normal 10 s after the burst |
+| 60% of 12,000, and ten times that for 10 s; two runs | Not run | At least 12,800 and 10,400 in every 5 s of the burst. 102 of 57,696 and 51 of 83,467 failures are `indeterminate` |
+| 24,000 for 60 s | Not run | About 14,000 on average, and 10,300 in the worst 5 s. 10 of 137,857 failures are `indeterminate` |
+| All nodes restart: share of the steady rate in the next 5 s; worst p99 | 29%; 6.9 s | 95% and 101%; 4.5 and 4.3 s |
+| One node is frozen for 5 s: worst p99 after it resumes | 406 ms | 1,178 and 291 ms |
+| `brief.toml` with the nodes on one core, 30 s | Not run | 2,900 or more in every second, and no lease ends |
+| 24 tenants offer 210 MB/s in commits of 256 KiB, beside 2,000 small table writes a second, with the nodes on 4 cores | Others' p99 by second: 85 to 4,943 ms. About 180 MB/s | 15 to 84 ms, against 9 to 19 before the load. About 68 MB/s |
+| `small.toml`, 15 s, three alternating runs: commit p50, ms; store cores | 11.0, 8.7, 8.7; 0.52, 0.55, 0.50 | 7.7, 8.0, 9.2; 0.52, 0.56, 0.52 |
+
+Both runs with a frozen node and one with a restart missed the target of a normal p99 within 3 s. In each, single later seconds were slow too.
+One earlier run of the first version, at a load average of 125, was overloaded before its burst, for a reason that was not found.
+
+The deadline, the client's window and the gateway's queue were built together, so their own gains are not known. The ablation that preceded
+them, a fixed window of 24 calls, restored 58% of the peak.
+
+## Write rates
+
+A write was charged when it was admitted, and refunded if its answer showed no effect. An unknown outcome had to stay charged, resends had to be
+recognised, and debts in seconds had to be converted at each change of the rate. Charging only successful answers would be one line, but a write whose
+answer is "unknown" and which is never resent would be free. So the leader debits the rows that it applies, and debts are in bytes.
+A transaction is answered before its decisions are applied, so its coordinator counts it for 300 ms more.
+
+A resend of a write that was applied can now be refused for that write's own debit. The client then cancels the attempt, which returns its outcome.
+
+## What remains
+
+- A client resends the rows of an attempt with an unknown outcome before it asks for that outcome, unless the resend is refused.
+- A full log or a backlog of flushes refuses small commits along with bulk writes. The bulk limit kept both away in the run above.
+- A leader that serves only reads has no latency to measure, so only its clients' windows limit them.
+- A bulk load gets a third of its rate beside other tenants on a noisy machine, since its limit stays near one request for each gateway.
