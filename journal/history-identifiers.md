@@ -37,6 +37,7 @@ The model `histories` has 479,783 states, and a counterexample of at most five s
 | What a Rust handle carries | Always the current version | A program that restarts, resolves a name and reads at a stored offset would get another history, which 0.5.0 refused |
 | | The version in the name cache | One caller's hold would change another's read: `bugs/hold-of-other-caller-changes-read.md` |
 | | Only what it has observed | Chosen. It takes the version at its first position off the timeline, so the handle of a view or of a source that follows the timeline survives a recovery |
+| | Also what it has described | Built first. Programs describe a source on start-up, before they resume, so a stored offset was answered from a new history. A description includes the version, which its caller now passes |
 | A read slightly ahead, without a version | Refuse it | Nodes' estimates of the present differ, and writers often lead by a second |
 | | Wait, as for a table | Chosen, up to 5 s. The answer then belongs to the timeline |
 | Times before the cluster | A gap in every new source | A listen from 0 would end at the gap, and a backfill would be unreadable |
@@ -50,6 +51,10 @@ A caller must keep the version that came with a position. `Freshest` and a liste
 drops it, and the source is replaced, and the time passes, a read there gets the history that had the name at that time. Stopping those calls at the
 present unless they have a version would end that too, but a writer that leads the present could then not read its own append, and a listen could not follow it.
 It was not built. A listen that resumes without a version on a source that this cluster has replaced is still refused, as in 0.5.0.
+
+A handle that has observed a source applies its version to every position, since a `Timestamp` does not say where it came from. So a stored offset that
+is given without its version, after a watch or a `Freshest` read of the successor through the same handle, is answered from the successor. The expected failure is
+`refuse_stored_offset_through_handle_that_has_watched_the_successor`. A position type that includes the version, as Python's does, would end that, and change every Rust call that takes a time.
 
 ## Wrong guesses
 

@@ -65,11 +65,15 @@ pub(crate) async fn compare_updates(
     record: &CollectionRecord,
     collection: &Collection,
 ) -> Result<Option<&'static str>> {
-    if record.kind == CollectionKind::Source
-        && lease.client().describe_collection(collection).await?.upper != record.upper
-    {
-        return Ok(Some("its upper"));
+    let mut history_version = None;
+    if record.kind == CollectionKind::Source {
+        let description = lease.client().describe_collection(collection).await?;
+        if description.upper != record.upper {
+            return Ok(Some("its upper"));
+        }
+        history_version = Some(description.history_version);
     }
+    let collection = &collection.with_history_version(history_version);
     // A backup rewrites the rows of these tables.
     let tag = if is_idempotency_table(collection) {
         None

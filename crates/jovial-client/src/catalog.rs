@@ -369,7 +369,7 @@ impl Client {
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
         let collections = self.resolve_collections(names).await?;
-        match self.fetch_existing_descriptions(&collections, Timestamp::MAX).await {
+        match self.describe_collections(&collections).await {
             Ok(descriptions) if !descriptions.iter().any(|entry| entry.is_dropped) => {
                 Ok(collections)
             }
@@ -592,7 +592,8 @@ impl Client {
         CatalogWatch { client: self.clone(), tenant, version: None, known: BTreeMap::new() }
     }
 
-    /// Returns the since, the upper and the metadata of `collection`, linearizably.
+    /// Returns the since, the upper and the metadata of `collection`, linearizably. The handle gets no
+    /// history version from it, so pass the description's `history_version` with its offsets.
     pub async fn describe_collection(
         &self,
         collection: &Collection,
@@ -611,16 +612,6 @@ impl Client {
     /// Like [`Self::describe_collections`], with the metadata as of the recent time `metadata_at`.
     /// Where the store no longer knows that, `metadata_changed_at` is above `metadata_at`.
     pub async fn describe_with_metadata_at(
-        &self,
-        collections: &[Collection],
-        metadata_at: Timestamp,
-    ) -> Result<Vec<CollectionDescription>> {
-        collections.iter().for_each(Collection::mark_observed);
-        self.fetch_existing_descriptions(collections, metadata_at).await
-    }
-
-    /// Like [`Self::describe_with_metadata_at`], for descriptions that the caller does not get.
-    pub(crate) async fn fetch_existing_descriptions(
         &self,
         collections: &[Collection],
         metadata_at: Timestamp,

@@ -112,6 +112,10 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
     assert_eq!(orders.retention, Duration::from_secs(3600));
     let uppers: Vec<_> = descriptions[1..].iter().map(|description| description.upper).collect();
     assert_eq!(uppers, [upper, Timestamp(2), Timestamp::MIN, Timestamp::MAX]);
+    let pairs = restored.iter().zip(&descriptions);
+    let restored = Vec::from_iter(
+        pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))),
+    );
     for (source, upper) in restored[1..3].iter().zip(uppers) {
         let targets = [ReadTarget::all(source)];
         let snapshot = client.read(&targets, ReadTime::At(upper.previous())).await.unwrap();

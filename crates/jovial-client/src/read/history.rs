@@ -6,7 +6,8 @@
 //! partition serves those only to a request with the source's history version.
 //!
 //! A handle supplies that version only if the position can have come from the handle's own history.
-//! One that was only resolved stands for a name, and its caller may have stored the position earlier.
+//! One that was only resolved or described stands for a name, and its caller may have stored the
+//! position earlier. A description includes the version, which the caller passes with its frontiers.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -24,7 +25,8 @@ use crate::{Client, Collection, ReadTarget};
 /// What one handle of a collection and its clones know of its history.
 #[derive(Debug, Default)]
 pub(crate) struct HandleHistory {
-    /// A call has returned a position of the collection through this handle, or has created it.
+    /// A read, a listen, a hold, a watch or a writer has given a position of the collection through
+    /// this handle, or the handle is from its creation.
     is_observed: AtomicBool,
     /// Set by the caller, or by the first position off the timeline. Every later request at a given
     /// position carries it, since that position may have become a past time.
@@ -119,7 +121,7 @@ impl Client {
         let undescribed = positions.iter().filter(|(it, _)| it.get_unversioned_since().is_none());
         let undescribed = Vec::from_iter(undescribed.map(|(source, _)| (*source).clone()));
         if !undescribed.is_empty() {
-            self.fetch_existing_descriptions(&undescribed, Timestamp::MAX).await?;
+            self.describe_collections(&undescribed).await?;
         }
         positions.retain(|(source, timestamp)| self.may_be_off_timeline(source, *timestamp));
         let is_early = |(source, timestamp): &(&Collection, Timestamp)| {
@@ -140,7 +142,7 @@ impl Client {
         if collections.is_empty() {
             return Ok(Vec::new());
         }
-        let descriptions = self.fetch_existing_descriptions(collections, Timestamp::MAX).await?;
+        let descriptions = self.describe_collections(collections).await?;
         let pairs = collections.iter().zip(descriptions);
         Ok(pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))).collect())
     }
@@ -317,7 +319,7 @@ impl Client {
             return self.distribute_history_version(targets, combined).await;
         }
         let sources = list_sources(handles().filter(|it| it.is_unversioned_source()));
-        let descriptions = self.fetch_existing_descriptions(&sources, Timestamp::MAX).await?;
+        let descriptions = self.describe_collections(&sources).await?;
         let mut states = sources.iter().zip(&descriptions).filter(|_| is_resumed);
         // The upper of an earlier history's listen may have been ahead. That of a view never is.
         if let Some((source, _)) = states.find(|(_, it)| it.is_replacement && !it.is_derived) {

@@ -87,7 +87,7 @@ impl Client {
         &self,
         collections: &[Collection],
     ) -> Result<Vec<CollectionDescription>> {
-        let descriptions = self.fetch_existing_descriptions(collections, Timestamp::MAX).await?;
+        let descriptions = self.describe_collections(collections).await?;
         match descriptions.iter().position(|description| description.is_dropped) {
             Some(index) => Err(collections[index].build_dropped_error()),
             None => Ok(descriptions),
@@ -119,7 +119,7 @@ impl Client {
         let present = Box::pin(self.get_timestamp()).await?;
         targets.retain(|(_, timestamp)| *timestamp > present + allowed_lead);
         let collections = Vec::from_iter(targets.iter().map(|(it, _)| (*it).clone()));
-        let descriptions = self.fetch_existing_descriptions(&collections, Timestamp::MAX).await?;
+        let descriptions = self.describe_collections(&collections).await?;
         match targets.into_iter().zip(descriptions).find(|((_, it), state)| state.upper <= *it) {
             None => Ok(()),
             Some(((collection, _), state)) if state.is_dropped => {

@@ -261,15 +261,34 @@ async fn refuse_hold_that_a_gap_raises_above_the_drop_of_its_source() {
     assert_error_kind(hold_at(present).await, ErrorKind::NotFound);
 }
 
-/// An open bug: a description makes the handle supply the current version for any offset.
 #[tokio::test]
-#[should_panic(expected = "the stored offset was answered by another history")]
 async fn refuse_stored_offset_through_handle_that_has_described_the_successor() {
     let fixture = Fixture::start().await;
     drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
     load_source(&fixture, "new", Timestamp(10)).await;
+    let (source, offset) = (resolve_name(&fixture).await, Timestamp(9));
+    let description = fixture.client.describe_collection(&source).await.unwrap();
+    assert_error_kind(fixture.read_keys(&source, ReadTime::At(offset)).await, ErrorKind::Compacted);
+    for start in [ListenStart::Snapshot(ReadTime::At(offset)), ListenStart::From(offset)] {
+        let batch = receive_first_batch(&fixture, &source, start, None).await;
+        assert_error_kind(batch, ErrorKind::Compacted);
+    }
+    let hold = fixture.lease.acquire_holds(&[(source.clone(), offset)], HoldMode::Exact).await;
+    assert_error_kind(hold, ErrorKind::Compacted);
+    let versioned = source.with_history_version(Some(description.history_version));
+    assert_eq!(fixture.read_keys(&versioned, ReadTime::At(offset)).await.unwrap(), ["new"]);
+}
+
+/// An open bug: the handle cannot tell a stored offset from one that its watch has reported.
+#[tokio::test]
+#[should_panic(expected = "the stored offset was answered by another history")]
+async fn refuse_stored_offset_through_handle_that_has_watched_the_successor() {
+    let fixture = Fixture::start().await;
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
+    load_source(&fixture, "new", Timestamp(10)).await;
     let source = resolve_name(&fixture).await;
-    fixture.client.describe_collection(&source).await.unwrap();
+    let watch = fixture.client.watch_frontiers(slice::from_ref(&source), Default::default());
+    watch.wait_for_upper(&source, Timestamp(9)).await.unwrap();
     let keys = fixture.read_keys(&source, ReadTime::At(Timestamp(9))).await;
     assert!(keys.is_err(), "the stored offset was answered by another history: {keys:?}");
 }

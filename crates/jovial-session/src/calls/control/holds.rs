@@ -70,9 +70,7 @@ impl Session {
     /// with `compacted` if a handle has another version.
     async fn fetch_source_versions(&self, collections: &[Collection]) -> Result<HistoryVersions> {
         let sources = collections.iter().filter(|it| it.kind() == CollectionKind::Source);
-        // A handle that has been described would supply a version that the caller has not given.
-        let sources =
-            Vec::from_iter(sources.map(|it| it.with_history_version(it.history_version())));
+        let sources = Vec::from_iter(sources.cloned());
         let descriptions = self.client.describe_collections(&sources).await?;
         let versions = sources.iter().zip(descriptions).map(|(source, description)| {
             match source.history_version().filter(|it| *it != description.history_version) {
