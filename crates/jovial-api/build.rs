@@ -20,6 +20,7 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("ReleaseReservationRequest", &["reservation"]),
     ("RenewHoldRequest", &["hold"]),
     ("ReleaseHoldRequest", &["hold"]),
+    ("CreateSavepointRequest", &["name", "collections", "ttl_ms"]),
     ("SetMetadataRequest", &["name", "metadata"]),
     ("OpenLeaseRequest", &["name"]),
     ("RenewLeaseRequest", &["lease"]),

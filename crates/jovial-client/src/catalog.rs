@@ -205,7 +205,7 @@ impl Client {
     }
 
     /// Changes the catalog, and waits until the affected partitions have applied the change.
-    async fn complete_mutation(
+    pub(crate) async fn complete_mutation(
         &self,
         mutation: CatalogMutation,
     ) -> Result<Vec<Option<CollectionEntry>>> {
@@ -392,7 +392,7 @@ impl Client {
         history_versions: &[u64],
     ) -> Result<Option<Vec<Collection>>> {
         let is_selected = |state: &CollectionDescription, dropped_at: Timestamp| {
-            state.lowest_hold.is_some_and(|(_, held)| (held..=dropped_at).contains(&timestamp))
+            state.get_held_since().is_some_and(|held| (held..=dropped_at).contains(&timestamp))
                 && (history_versions.contains(&state.history_version)
                     || timestamp >= state.created_at.max(Timestamp::TIMELINE_START))
         };
@@ -672,7 +672,7 @@ impl Client {
     }
 }
 
-fn mark_partial(error: Error) -> Error {
+pub(crate) fn mark_partial(error: Error) -> Error {
     Error::new(ErrorKind::Indeterminate, format!("the change is incomplete: {error}"))
 }
 

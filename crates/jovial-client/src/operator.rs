@@ -175,7 +175,7 @@ impl Client {
             result => return result,
         };
         let held = self.find_dropped_collections([name].into(), Timestamp::MIN, |state, _| {
-            state.lowest_hold.is_some()
+            state.get_held_since().is_some()
                 && history_version.is_none_or(|it| it == state.history_version)
         });
         held.await?.remove(name).ok_or(not_found)

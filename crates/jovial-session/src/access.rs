@@ -58,6 +58,17 @@ impl Caller {
         names.iter().try_for_each(|name| self.authorize_collection(name.as_ref()))
     }
 
+    /// A name without `TENANT/` is for callers of all tenants.
+    pub fn authorize_savepoint(&self, name: &str) -> Result<()> {
+        match (name.split_once('/'), self.get_own_tenant()?) {
+            (Some(_), _) => self.authorize_tenant(split_collection_name(name)?.0),
+            (None, None) => Ok(()),
+            (None, Some(own)) => {
+                Err(self.deny(&format!("a savepoint that is not named {own}/NAME")))
+            }
+        }
+    }
+
     /// Returns the tenant to list for the request field `tenant`, or `None` for all.
     pub fn authorize_listing<'a>(&'a self, tenant: &'a str) -> Result<Option<&'a str>> {
         if tenant.is_empty() {

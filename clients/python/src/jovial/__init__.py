@@ -16,6 +16,7 @@ from jovial._errors import (
 )
 from jovial._hold import Hold
 from jovial._lease import Leadership, Lease
+from jovial._savepoint import Savepoint
 from jovial._stream import OrderedStream, StreamPosition, StreamTransaction
 from jovial._transaction import Transaction
 from jovial._types import (
@@ -60,6 +61,7 @@ __all__ = [
     "OverloadedError",
     "Position",
     "Row",
+    "Savepoint",
     "Snapshot",
     "StreamPosition",
     "StreamTransaction",

@@ -17,6 +17,7 @@ from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_reque
 from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
 from jovial._offset_versions import OffsetVersions
+from jovial._savepoint import Savepoint, decode_savepoint
 from jovial._snapshot_cache import SnapshotCache
 from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
@@ -307,6 +308,57 @@ class Client:
         )
         request.MergeFrom(api.AcquireHoldRequest(freshness=f"FRESHNESS_{freshness.upper()}"))
         return Hold(self._connection, request)
+
+    def create_savepoint(
+        self,
+        name: str,
+        *collections: str,
+        ttl_ms: int,
+        timestamp: int | None = None,
+        freshness: Freshness = "latest",
+    ) -> Savepoint:
+        """Keeps `collections` readable from one timestamp, until a drop or `ttl_ms` has passed."""
+        timestamp = self._add_offset_versions(collections, timestamp)
+        request = api.CreateSavepointRequest(
+            name=name,
+            collections=collections,
+            ttl_ms=ttl_ms,
+            timestamp=timestamp,
+            freshness=f"FRESHNESS_{freshness.upper()}",
+            history_versions=get_history_versions(timestamp),
+        )
+        return decode_savepoint(self._connection.mutate(request, api.Savepoint))
+
+    def advance_savepoint(
+        self,
+        name: str,
+        *,
+        timestamp: int | None = None,
+        freshness: Freshness = "latest",
+        ttl_ms: int | None = None,
+    ) -> Savepoint:
+        """Moves the savepoint forward, and restarts its time to live, which `ttl_ms` replaces."""
+        request = api.AdvanceSavepointRequest(
+            name=name,
+            timestamp=timestamp,
+            freshness=f"FRESHNESS_{freshness.upper()}",
+            ttl_ms=ttl_ms,
+        )
+        return decode_savepoint(self._connection.repeat_change(request, api.Savepoint))
+
+    def get_savepoint(self, name: str) -> Savepoint:
+        """Raises `NotFoundError` once it has expired, and `CompactedError` if it is outdated."""
+        _, response = self._connection.query(api.GetSavepointRequest(name=name), api.Savepoint)
+        return decode_savepoint(response)
+
+    def drop_savepoint(self, name: str) -> None:
+        self._connection.mutate(api.DropSavepointRequest(name=name), api.DropSavepointResponse)
+
+    def list_savepoints(self, tenant: str = "") -> list[Savepoint]:
+        """Lists the savepoints of `tenant`, or all that the credential may see."""
+        request = api.ListSavepointsRequest(tenant=tenant)
+        _, response = self._connection.query(request, api.ListSavepointsResponse)
+        return [decode_savepoint(savepoint) for savepoint in response.savepoints]
 
     def open_lease(
         self,

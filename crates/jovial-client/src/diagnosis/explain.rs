@@ -6,7 +6,9 @@ use jovial_proto::data::CollectionDescription;
 use jovial_types::{CollectionKind, ErrorKind, GroupId, LeaseId, Result, Timestamp};
 use serde::Serialize;
 
-use super::{HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, join_values};
+use super::{
+    HoldReport, LeaseReport, QUERY_TIMEOUT, SavepointReport, format_duration, join_values,
+};
 use crate::{Client, Collection, name_group};
 
 /// An upper within this of the present is current.
@@ -37,6 +39,8 @@ pub struct Explanation {
     pub writer: Option<LeaseReport>,
     /// The holds by lease, lowest first.
     pub holds: Vec<HoldReport>,
+    /// The savepoints that the credential may see, lowest first. Empty if the catalog does not answer.
+    pub savepoints: Vec<SavepointReport>,
 }
 
 impl Client {
@@ -55,6 +59,7 @@ impl Client {
             since_reason: "unknown while its partition is unavailable".into(),
             writer: None,
             holds: Vec::new(),
+            savepoints: Vec::new(),
         };
         let (description, present) = match tokio::try_join!(
             client.describe_collection(collection),
@@ -71,19 +76,31 @@ impl Client {
         let writer_lease = transaction_lease.or(description.writer.map(|(_, lease)| lease));
         let (writer, writer_name) = client.find_lease(writer_lease).await;
         let holds = self.report_holds(std::slice::from_ref(collection)).await?;
+        let savepoints = match description.savepoint_since {
+            Some(_) => client.report_collection_savepoints(std::slice::from_ref(collection)).await,
+            None => Ok(Vec::new()),
+        };
+        let savepoints = savepoints.unwrap_or_default();
+        let lowest_savepoint = description.savepoint_since.map(|since| {
+            let report = savepoints.iter().find(|report| report.since == since);
+            (
+                since,
+                report.map_or_else(|| format!("a savepoint is at {since}"), ToString::to_string),
+            )
+        });
+        let holders = holds.iter().map(|hold| (hold.since, hold.to_string()));
+        let lowest_holder =
+            lowest_savepoint.into_iter().chain(holders).min_by_key(|(since, _)| *since);
         Ok(Explanation {
             upper: Some(description.upper),
             is_upper_current: present.duration_since(description.upper) <= CURRENT_UPPER_LAG
                 && !is_upper_in_gap(&description),
             upper_reason: explain_upper(collection.kind(), &description, present, &writer_name),
             since: Some(description.since),
-            since_reason: explain_since(
-                &description,
-                present,
-                holds.iter().min_by_key(|hold| hold.since),
-            ),
+            since_reason: explain_since(&description, present, lowest_holder),
             writer,
             holds,
+            savepoints,
             ..explanation
         })
     }
@@ -141,14 +158,12 @@ fn explain_upper(
 fn explain_since(
     description: &CollectionDescription,
     present: Timestamp,
-    lowest_hold: Option<&HoldReport>,
+    lowest_holder: Option<(Timestamp, String)>,
 ) -> String {
     let retention_bound = present - description.retention;
     let last_readable = description.upper.previous();
-    let (bound, cause) = match lowest_hold {
-        Some(hold) if hold.since <= retention_bound.min(last_readable) => {
-            (hold.since, hold.to_string())
-        }
+    let (bound, cause) = match lowest_holder {
+        Some((since, holder)) if since <= retention_bound.min(last_readable) => (since, holder),
         _ if last_readable < retention_bound => (last_readable, "it cannot pass the upper".into()),
         _ => (
             retention_bound,

@@ -55,7 +55,7 @@ impl Client {
         if !has_lagging_source(collections, &descriptions, timestamp) {
             return Ok(timestamp);
         }
-        for state in descriptions.iter_mut().filter(|state| state.lowest_hold.is_some()) {
+        for state in descriptions.iter_mut().filter(|state| state.get_held_since().is_some()) {
             let last_readable = state.upper.previous().min(state.closed);
             state.since = state.since.max(last_readable - state.retention);
         }

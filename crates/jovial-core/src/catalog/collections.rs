@@ -254,6 +254,7 @@ impl CatalogState {
                 former_owner: None,
                 predecessor: self.find_predecessor(version, &new.name, creation),
                 is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
+                savepoint_since: None,
             });
         }
         Ok(change)

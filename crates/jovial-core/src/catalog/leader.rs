@@ -15,6 +15,7 @@ use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
 use super::balancer::Balancer;
 use super::health::ClusterHealth;
 use super::reports::CollectionReports;
+use super::savepoints::validate_savepoint;
 use super::state::{Action, Command, Maintenance};
 use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
@@ -23,6 +24,8 @@ use crate::control::{
 use crate::{Caller, Monotonic, Now};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the time that has passed is logged, while there are savepoints.
+const AGING_INTERVAL: Duration = Duration::from_secs(1);
 /// The capacity, as a [`FairShare`], for the weights of the mutations that are not applied.
 const MAX_PROPOSED_WEIGHT: usize = 1024;
 /// A mutation weighs 1, and 1 more for this many collections.
@@ -71,6 +74,8 @@ pub(crate) struct CatalogLeader {
     reports: CollectionReports,
     balancer: Balancer,
     maintain_at: Monotonic,
+    /// The savepoints have aged through this time.
+    aged_at: Monotonic,
 }
 
 impl CatalogLeader {
@@ -90,6 +95,7 @@ impl CatalogLeader {
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             maintain_at: now.monotonic,
+            aged_at: now.monotonic,
         }
     }
 
@@ -147,6 +153,12 @@ impl CatalogLeader {
             }
             CatalogRequest::Mutate { token, mutation } => {
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
+                // The time that has passed so far must not count against a new time to live.
+                if let CatalogMutation::CreateSavepoint { .. }
+                | CatalogMutation::AdvanceSavepoint { .. } = mutation
+                {
+                    self.age_savepoints(context);
+                }
                 self.shares.acquire(&principal, weight);
                 let dropped = match &mutation {
                     CatalogMutation::DropCollections(ids) => ids.iter().copied().collect(),
@@ -377,6 +389,18 @@ impl CatalogLeader {
         if damaged != state.damaged_partitions {
             self.propose(context, None, Action::SetDamagedPartitions(damaged));
         }
+        // No owner can advance a savepoint during a recovery.
+        if self.reports.is_recovering(&state.view) {
+            self.aged_at = now;
+        } else if !state.savepoints.is_empty() && now >= self.aged_at + AGING_INTERVAL {
+            self.age_savepoints(context);
+        }
+    }
+
+    fn age_savepoints(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let elapsed = now - std::mem::replace(&mut self.aged_at, now);
+        self.propose(context, None, Action::AgeSavepoints(elapsed));
     }
 
     /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the
@@ -506,6 +530,9 @@ fn answer_query(
             });
             ControlResponse::Tenants(tenants.collect())
         }
+        CatalogRequest::ListSavepoints { prefix, after, limit } => {
+            ControlResponse::Savepoints(state.savepoints.list_page(prefix, after, *limit))
+        }
         CatalogRequest::ListEvents { after, limit } => {
             ControlResponse::Events(state.events.list_events(*after, *limit))
         }
@@ -535,7 +562,10 @@ fn count_collections(mutation: &CatalogMutation) -> usize {
         CatalogMutation::DropCollections(collections)
         | CatalogMutation::CancelMoves(collections)
         | CatalogMutation::SetRetention { collections, .. }
+        | CatalogMutation::CreateSavepoint { collections, .. }
+        | CatalogMutation::AdvanceSavepoint { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
+        CatalogMutation::DropSavepoint { .. } => 1,
         // A publication is larger than a batch, and must not take the whole capacity.
         CatalogMutation::PublishCollections(collections)
         | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
@@ -602,6 +632,16 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 check_count(collections.len().max(quotas.len()))?;
                 quotas.iter().try_for_each(|(tenant, _)| validate_tenant(tenant))
             }
+            CatalogMutation::CreateSavepoint {
+                name, collections, history_versions, ttl, ..
+            } => {
+                check_count(collections.len().max(history_versions.len()))?;
+                validate_savepoint(name, Some(*ttl))
+            }
+            CatalogMutation::AdvanceSavepoint { name, collections, ttl, .. } => {
+                check_count(collections.len()).and(validate_savepoint(name, *ttl))
+            }
+            CatalogMutation::DropSavepoint { name } => validate_savepoint(name, None),
             CatalogMutation::Restore { step: RestoreStep::Begin, .. } => Ok(()),
             CatalogMutation::Restore { .. } => {
                 Err(Error::invalid("only release 0.5.0 has this step of a restore"))
@@ -644,6 +684,13 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 after.len()
             )))
         }
+        CatalogRequest::ListSavepoints { prefix, after, .. } => match prefix.len().max(after.len())
+        {
+            byte_count if byte_count > 2 * MAX_NAME_BYTES + 1 => Err(Error::invalid(format!(
+                "a savepoint's name is too long: byte_count={byte_count}"
+            ))),
+            _ => Ok(()),
+        },
         CatalogRequest::ListCollections { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
             tenant.as_deref().map_or(Ok(()), validate_tenant)

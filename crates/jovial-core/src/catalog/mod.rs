@@ -18,6 +18,7 @@ mod recovery;
 mod recovery_tests;
 mod reports;
 mod restores;
+mod savepoints;
 mod state;
 #[cfg(test)]
 mod tests;

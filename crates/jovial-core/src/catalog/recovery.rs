@@ -172,6 +172,7 @@ impl CatalogState {
                         None => Predecessor::Recent,
                     },
                     is_hidden: true,
+                    savepoint_since: None,
                 }
             });
             // A later arrival tells the partition that its copy is outdated, so it is never lowered.

@@ -33,6 +33,7 @@ fn build_placement() -> Placement {
         arrival: None,
         predecessor: Predecessor::None,
         is_hidden: false,
+        savepoint_since: None,
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_proto::control::{
     AheadInterval, Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry,
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::collections::Creation;
 use super::recovery::Reconciliation;
 use super::restores::Restores;
+use super::savepoints::Savepoints;
 use super::tombstones::Tombstones;
 use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
@@ -75,6 +77,8 @@ pub(super) enum Action {
     RecoverAfterVouch,
     /// Every replica has the latest recovery.
     ConfirmRecovery,
+    /// This much time has passed on the leader's monotonic clock.
+    AgeSavepoints(Duration),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -136,6 +140,7 @@ pub(crate) struct CatalogState {
     /// `last_collection` before the first entry of version 3. The earlier versions did not record
     /// which collections a restore published.
     pub(super) last_legacy_collection: Option<CollectionId>,
+    pub(super) savepoints: Savepoints,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -209,6 +214,10 @@ impl CatalogState {
             }
             Action::RecoverAfterVouch => self.recover(version, timestamp, 0, VOUCHED_ID_SKIP),
             Action::ConfirmRecovery => self.has_unconfirmed_recovery = false,
+            Action::AgeSavepoints(elapsed) => {
+                let change = self.age_savepoints(elapsed);
+                self.commit_change(timestamp, None, change);
+            }
             Action::RecoverWithTopology(topology) => {
                 self.recover_after_loss(version, timestamp, topology.version);
                 let message = "took the nodes and the groups from a node's topology".to_owned();
@@ -309,6 +318,7 @@ impl CatalogState {
         let has_missed_recovery = seen_version >= self.view.version().saturating_add(RECOVERY_SKIP);
         let id_skip = if is_current && has_missed_recovery { 2 * ID_SKIP } else { ID_SKIP };
         self.has_unconfirmed_recovery = is_current;
+        self.savepoints.mark_outdated();
         self.recover(version, timestamp, seen_version, id_skip);
     }
 
@@ -404,6 +414,17 @@ impl CatalogState {
                 self.plan_drain(*node, *is_draining)
             }
             CatalogMutation::RemoveNode { node } => self.plan_removal(*node),
+            CatalogMutation::CreateSavepoint {
+                name,
+                collections,
+                history_versions,
+                since,
+                ttl,
+            } => self.create_savepoint(name, collections, history_versions, *since, *ttl),
+            CatalogMutation::AdvanceSavepoint { name, collections, since, ttl } => {
+                self.advance_savepoint(name, collections, *since, *ttl)
+            }
+            CatalogMutation::DropSavepoint { name } => self.drop_savepoint(name),
         }?;
         let first_created = self.last_collection.0.saturating_add(1);
         self.commit_change(timestamp, Some(principal), change);
@@ -447,6 +468,7 @@ impl CatalogState {
                 self.describe_entries(entries.clone(), list_partitions(entries.flatten()))
             }
             CatalogMutation::PublishCollections(collections)
+            | CatalogMutation::CreateSavepoint { collections, .. }
             | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
                 self.describe_entries([], list_partitions(collections.iter().filter_map(get_entry)))
             }
@@ -456,6 +478,8 @@ impl CatalogState {
             | CatalogMutation::UpdateQuota { .. }
             | CatalogMutation::DrainNode { .. }
             | CatalogMutation::FinalizeUpgrade(_)
+            | CatalogMutation::AdvanceSavepoint { .. }
+            | CatalogMutation::DropSavepoint { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,
         })
     }
@@ -517,6 +541,13 @@ impl CatalogState {
     fn commit_change(&mut self, timestamp: Timestamp, principal: Option<&str>, change: Change) {
         if change.delta.count_entries() > 0 {
             self.commit_version(timestamp, principal, change, self.view.recovery_version());
+        } else {
+            // A savepoint above another one changes no entry.
+            for (kind, message) in change.events {
+                if kind == EventKind::Savepoint {
+                    self.events.record_event(timestamp, kind, principal, message);
+                }
+            }
         }
     }
 

@@ -131,6 +131,7 @@ impl From<CollectionEntry> for current::CollectionEntry {
             former_owner: None,
             predecessor: current::Predecessor::Recent,
             is_hidden: false,
+            savepoint_since: None,
         }
     }
 }

@@ -328,8 +328,35 @@ fn authorize_catalog(
         CatalogRequest::ListTenants { .. } => {
             require(can_read_all(role), principal, || "list tenants".into())
         }
+        // The catalog accepts only the collections of the tenant in the savepoint's name.
+        CatalogRequest::Mutate {
+            mutation:
+                mutation @ (CatalogMutation::CreateSavepoint { name, .. }
+                | CatalogMutation::AdvanceSavepoint { name, .. }
+                | CatalogMutation::DropSavepoint { name }),
+            ..
+        } => {
+            require(*role == Role::Session || owns_savepoint(role, name), principal, || {
+                format!(
+                    "change savepoint {}: a tenant's savepoint is named TENANT/NAME",
+                    quote(name)
+                )
+            })?;
+            let mut ids = mutation.get_collection_ids().iter();
+            ids.try_for_each(|id| authorize_collection(principal, Access::Read, *id, tenants))
+        }
+        CatalogRequest::ListSavepoints { prefix, .. } => {
+            require(can_read_all(role) || owns_savepoint(role, prefix), principal, || {
+                "list savepoints whose names do not start with its TENANT/".into()
+            })
+        }
         _ => Err(deny(principal, "administer the cluster")),
     }
+}
+
+fn owns_savepoint(role: &Role, name: &str) -> bool {
+    let owner = name.split_once('/').map(|(owner, _)| owner).filter(|it| *it != SYSTEM_TENANT);
+    matches!(role, Role::Tenant { tenant } if owner == Some(tenant))
 }
 
 /// Reports the collections that `principal` may not read as absent.
@@ -366,6 +393,7 @@ mod tests {
             move_count: Default::default(),
             arrival: Default::default(),
             former_owner: None,
+            savepoint_since: None,
             predecessor: Default::default(),
         };
         let mut tenants = TenantIndex::default();

@@ -66,6 +66,8 @@ pub struct Collection {
     pub unversioned_since: Timestamp,
     /// Only an earlier cluster can have had another history of the name.
     pub is_first_history: bool,
+    /// From the catalog. Savepoints act as one hold at this timestamp.
+    pub savepoint_since: Option<Timestamp>,
 }
 
 /// A move of a collection to `destination`.
@@ -107,6 +109,7 @@ impl Collection {
             outdated_at: None,
             unversioned_since: Timestamp::MIN,
             is_first_history: false,
+            savepoint_since: None,
         }
     }
 

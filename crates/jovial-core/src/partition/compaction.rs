@@ -72,6 +72,7 @@ impl Partition {
         for (id, state) in self.collections.iter_mut() {
             let lowest_hold =
                 cursor.find_index(lowest_holds, *id).map(|index| lowest_holds[index].1);
+            let lowest_hold = lowest_hold.into_iter().chain(state.savepoint_since).min();
             max_retention = max_retention.max(state.retention);
             if state.export.is_some() || self.imports.contains_key(id) {
                 continue;

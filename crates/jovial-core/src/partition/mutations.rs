@@ -310,6 +310,7 @@ impl Partition {
             // A dropped collection is readable while it is held, and a long read takes a hold.
             if state.is_dropped()
                 && self.closed >= self.deletions_deferred_until
+                && state.savepoint_since.is_none()
                 && self.holds.find_lowest(&[collection])[0].is_none()
             {
                 self.get_live(collection)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::Predecessor;
-use jovial_types::{CollectionId, CollectionKind, GroupId};
+use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Collection, Effect, Export, Import, Partition, Rules};
@@ -25,6 +25,7 @@ pub struct Placement {
     pub arrival: Option<u32>,
     pub predecessor: Predecessor,
     pub is_hidden: bool,
+    pub savepoint_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +181,7 @@ impl Partition {
         }
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
+        state.savepoint_since = placement.savepoint_since;
         if placement.role.is_owner() {
             (state.name, state.move_count) = (placement.name.clone(), placement.move_count);
         }
@@ -253,8 +255,6 @@ impl Partition {
 
 #[cfg(test)]
 mod tests {
-    use jovial_types::Timestamp;
-
     use super::*;
     use crate::partition::{Command, Entry};
 
@@ -275,6 +275,7 @@ mod tests {
                 arrival,
                 predecessor,
                 is_hidden,
+                savepoint_since: None,
             };
             Command::ApplyCatalog {
                 version: 1,

@@ -18,6 +18,8 @@ pub const DEFAULT_RETENTION: Duration = Duration::from_secs(5);
 pub const MAX_CATALOG_BATCH: usize = 16_384;
 /// The most collections in a cluster, with the dropped ones that are still held.
 pub const MAX_COLLECTIONS: usize = 2_000_000;
+/// The longest time to live of a savepoint.
+pub const MAX_SAVEPOINT_TTL: Duration = Duration::from_secs(366 * 24 * 3600);
 
 /// Returns the token of a catalog mutation. `outcome_count` comes from any earlier
 /// `ControlResponse::Collections`, and `nonce` is random.
@@ -58,6 +60,9 @@ pub enum CatalogRequest {
     /// Returns `Collections`: for each name and id, the latest dropped collection that had the name,
     /// has a lower id, and is not removed yet.
     ResolveDroppedNames(Vec<(String, CollectionId)>),
+    /// Returns `Savepoints`: up to `limit` whose names start with `prefix` and are above `after`, in
+    /// order of name. A page may be shorter, and is empty only at the end.
+    ListSavepoints { prefix: String, after: String, limit: u32 },
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -100,6 +105,25 @@ pub enum CatalogMutation {
     Restore { epoch: Epoch, step: RestoreStep },
     /// Raises the cluster version, which cannot be undone. The caller checks that every process supports it.
     FinalizeUpgrade(ClusterVersion),
+    /// Returns `Collections` with no entries. The caller has an exact hold on `collections` at `since`
+    /// until the mutation is complete. The fields are those of [`SavepointEntry`].
+    CreateSavepoint {
+        name: String,
+        collections: Vec<CollectionId>,
+        history_versions: Vec<u64>,
+        since: Timestamp,
+        ttl: Duration,
+    },
+    /// Returns `Done`. Raises the since to a time that is readable in `collections`, and restarts the
+    /// time to live, which `ttl` replaces. Fails with `conflict` if the savepoint has other collections.
+    AdvanceSavepoint {
+        name: String,
+        collections: Vec<CollectionId>,
+        since: Timestamp,
+        ttl: Option<Duration>,
+    },
+    /// Returns `Done`.
+    DropSavepoint { name: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +154,8 @@ impl CatalogMutation {
             | Self::SetRetention { collections, .. }
             | Self::MoveCollections { collections, .. }
             | Self::PublishCollections(collections)
+            | Self::CreateSavepoint { collections, .. }
+            | Self::AdvanceSavepoint { collections, .. }
             | Self::Restore { step: RestoreStep::Publish { collections, .. }, .. }
             | Self::CancelMoves(collections) => collections,
             Self::CreateCollections { .. }
@@ -140,6 +166,7 @@ impl CatalogMutation {
             | Self::RegisterNode(_)
             | Self::DrainNode { .. }
             | Self::FinalizeUpgrade(_)
+            | Self::DropSavepoint { .. }
             | Self::RemoveNode { .. } => &[],
         }
     }
@@ -176,6 +203,25 @@ pub struct CollectionEntry {
     /// The partition that `arrival` came from. It keeps its frozen copy until every voter of
     /// `partition` has the collection, in case a forced recovery loses the import.
     pub former_owner: Option<GroupId>,
+    /// The lowest since among the savepoints that have the collection.
+    pub savepoint_since: Option<Timestamp>,
+}
+
+/// A named, durable hold that belongs to no process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavepointEntry {
+    /// If it is `TENANT/NAME`, the savepoint and all its collections are that tenant's.
+    pub name: String,
+    /// In increasing order.
+    pub collections: Vec<CollectionId>,
+    /// That of each of `collections` when the savepoint was created.
+    pub history_versions: Vec<u64>,
+    /// The collections stay readable from this timestamp.
+    pub since: Timestamp,
+    pub ttl: Duration,
+    pub remaining_ttl: Duration,
+    /// A forced recovery of the catalog may have lost an advance or the drop.
+    pub is_outdated: bool,
 }
 
 /// Whether another collection may have had a collection's name.

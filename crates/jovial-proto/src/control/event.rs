@@ -27,4 +27,5 @@ pub enum EventKind {
     Move,
     Collection,
     Quota,
+    Savepoint,
 }

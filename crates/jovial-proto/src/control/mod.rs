@@ -79,4 +79,5 @@ pub enum ControlResponse {
         topology: Topology,
     },
     ClusterStatus(ClusterStatus),
+    Savepoints(Vec<SavepointEntry>),
 }

@@ -10,6 +10,7 @@ mod listen;
 mod ordered;
 mod page;
 mod read;
+mod savepoint;
 mod stream;
 mod transaction;
 

@@ -38,6 +38,11 @@ macro_rules! for_unary_calls {
             acquire_hold(AcquireHoldRequest) -> AcquireHoldResponse;
             renew_hold(RenewHoldRequest) -> RenewHoldResponse;
             release_hold(ReleaseHoldRequest) -> ReleaseHoldResponse;
+            create_savepoint(CreateSavepointRequest) -> Savepoint;
+            advance_savepoint(AdvanceSavepointRequest) -> Savepoint;
+            get_savepoint(GetSavepointRequest) -> Savepoint;
+            drop_savepoint(DropSavepointRequest) -> DropSavepointResponse;
+            list_savepoints(ListSavepointsRequest) -> ListSavepointsResponse;
             create_collections(CreateCollectionsRequest) -> CreateCollectionsResponse;
             drop_collections(DropCollectionsRequest) -> DropCollectionsResponse;
             list_collections(ListCollectionsRequest) -> ListCollectionsResponse;

@@ -425,6 +425,94 @@ class ReleaseHoldResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class Savepoint(_message.Message):
+    __slots__ = ("name", "since", "collections", "history_versions", "ttl_ms", "remaining_ttl_ms", "is_outdated")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_OUTDATED_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    since: int
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    history_versions: _containers.ScalarMap[str, int]
+    ttl_ms: int
+    remaining_ttl_ms: int
+    is_outdated: bool
+    def __init__(self, name: _Optional[str] = ..., since: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., ttl_ms: _Optional[int] = ..., remaining_ttl_ms: _Optional[int] = ..., is_outdated: _Optional[bool] = ...) -> None: ...
+
+class CreateSavepointRequest(_message.Message):
+    __slots__ = ("name", "collections", "ttl_ms", "timestamp", "freshness", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    ttl_ms: int
+    timestamp: int
+    freshness: Freshness
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
+class AdvanceSavepointRequest(_message.Message):
+    __slots__ = ("name", "timestamp", "freshness", "ttl_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    timestamp: int
+    freshness: Freshness
+    ttl_ms: int
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+
+class GetSavepointRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropSavepointRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropSavepointResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListSavepointsRequest(_message.Message):
+    __slots__ = ("tenant",)
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    def __init__(self, tenant: _Optional[str] = ...) -> None: ...
+
+class ListSavepointsResponse(_message.Message):
+    __slots__ = ("savepoints",)
+    SAVEPOINTS_FIELD_NUMBER: _ClassVar[int]
+    savepoints: _containers.RepeatedCompositeFieldContainer[Savepoint]
+    def __init__(self, savepoints: _Optional[_Iterable[_Union[Savepoint, _Mapping]]] = ...) -> None: ...
+
 class CreateCollectionsRequest(_message.Message):
     __slots__ = ("names", "kind", "retention_ms")
     NAMES_FIELD_NUMBER: _ClassVar[int]

@@ -39,6 +39,7 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
         arrival: entry.arrival,
         predecessor: entry.predecessor,
         is_hidden: entry.is_hidden,
+        savepoint_since: entry.savepoint_since,
     })
 }
 

@@ -43,6 +43,7 @@ pub fn create_catalog_at(version: u64, quota: Quota) -> CatalogView {
         predecessor: Default::default(),
         arrival: Default::default(),
         former_owner: None,
+        savepoint_since: None,
     };
     let mut catalog = CatalogView::default();
     assert!(catalog.apply_delta(&CatalogDelta {

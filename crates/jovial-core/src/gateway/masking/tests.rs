@@ -56,6 +56,7 @@ impl Fixture {
             arrival: entry.arrival,
             predecessor: entry.predecessor,
             is_hidden: entry.is_hidden,
+            savepoint_since: None,
         };
         let placements = collections.iter().map(|it| (it.id, Some(build_placement(it)))).collect();
         fixture.apply_command(Command::ApplyCatalog { version: 1, placements });
@@ -149,6 +150,7 @@ fn build_entry(id: CollectionId, name: &str) -> CollectionEntry {
         arrival: None,
         former_owner: None,
         predecessor: Predecessor::None,
+        savepoint_since: None,
     }
 }
 

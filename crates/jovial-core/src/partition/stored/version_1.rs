@@ -137,6 +137,7 @@ impl From<Placement> for current::Placement {
             arrival,
             predecessor,
             is_hidden,
+            savepoint_since: None,
         }
     }
 }

@@ -8,7 +8,7 @@ use jovial_services::{ViewDefinition, ViewStatus, list_view_statuses};
 use serde::Serialize;
 
 use super::format_optional;
-use super::hold::{HOLD_HEADER, format_hold};
+use super::hold::{HOLD_HEADER, format_hold, format_savepoint};
 use crate::output::{Output, escape_control_characters, format_table};
 
 #[derive(Debug, Args)]
@@ -135,8 +135,10 @@ fn format_report(Report { explanation, view }: &Report) -> String {
     }
     lines.push(format!("Since {}: {since_reason}", format_optional(*since)));
     let mut lines: Vec<_> = lines.iter().map(|line| escape_control_characters(line)).collect();
-    if !holds.is_empty() {
-        lines.push(format!("\n{}", format_table(HOLD_HEADER, holds.iter().map(format_hold))));
+    let savepoints = &explanation.savepoints;
+    if !holds.is_empty() || !savepoints.is_empty() {
+        let rows = holds.iter().map(format_hold).chain(savepoints.iter().map(format_savepoint));
+        lines.push(format!("\n{}", format_table(HOLD_HEADER, rows)));
     }
     lines.join("\n")
 }

@@ -1,8 +1,9 @@
 //! The `hold` command.
 
 use clap::Subcommand;
-use jovial_client::diagnosis::{HoldReport, format_duration};
-use jovial_client::{Client, Collection, CollectionKind, Error, ErrorKind, ReadTime, Timestamp};
+use jovial_client::diagnosis::{HoldReport, QUERY_TIMEOUT, SavepointReport, format_duration};
+use jovial_client::{Client, Collection, Error, ErrorKind, Timestamp};
+use serde::Serialize;
 use serde_json::json;
 
 use super::{LeaseArguments, parse_timestamp};
@@ -24,7 +25,7 @@ pub enum Command {
         #[command(flatten)]
         lease: LeaseArguments,
     },
-    /// List the owners of holds, each with its lowest hold, lowest first
+    /// List the owners of holds, each with its lowest hold, lowest first, and then the savepoints
     List {
         /// List only the holds on these collections
         #[arg(value_name = "TENANT/NAME")]
@@ -38,12 +39,50 @@ impl Command {
             Self::Acquire { names, at, history_version, lease } => {
                 keep_hold(client, &names, at, history_version, &lease, output).await
             }
-            Self::List { names } => {
-                let holds = client.report_holds(&client.resolve_collections(&names).await?).await?;
-                Ok(output.print_table(&holds, HOLD_HEADER, format_hold)?)
-            }
+            Self::List { names } => list_holders(client, &names, output).await,
         }
     }
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Holder<'a> {
+    Lease(&'a HoldReport),
+    Savepoint {
+        savepoint: &'a str,
+        #[serde(flatten)]
+        report: &'a SavepointReport,
+    },
+}
+
+async fn list_holders(client: &Client, names: &[String], output: Output) -> anyhow::Result<()> {
+    let collections = client.resolve_collections(names).await?;
+    let holds = client.report_holds(&collections).await?;
+    // The partitions list their holds also while the catalog has no quorum.
+    let lookup = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
+    let savepoints =
+        lookup.report_collection_savepoints(&collections).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot list the savepoints");
+            Vec::new()
+        });
+    let savepoints =
+        savepoints.iter().map(|it| Holder::Savepoint { savepoint: &it.name, report: it });
+    let holders = Vec::from_iter(holds.iter().map(Holder::Lease).chain(savepoints));
+    Ok(output.print_table(&holders, HOLD_HEADER, |holder| match holder {
+        Holder::Lease(hold) => format_hold(hold),
+        Holder::Savepoint { report, .. } => format_savepoint(report),
+    })?)
+}
+
+pub fn format_savepoint(report: &SavepointReport) -> [String; 6] {
+    [
+        report.collections.first().cloned().unwrap_or_default(),
+        report.since.to_string(),
+        format_duration(report.lag),
+        "-".into(),
+        report.collections.len().to_string(),
+        format!("savepoint {} (expires in {})", report.name, format_duration(report.remaining_ttl)),
+    ]
 }
 
 pub const HOLD_HEADER: [&str; 6] = ["COLLECTION", "SINCE", "BEHIND", "AGE", "HOLDS", "OWNER"];
@@ -70,10 +109,7 @@ async fn keep_hold(
     let stop = catch_stop_signals()?;
     let collections = client.resolve_collections(names).await?;
     let collections = super::apply_history_version(client, collections, history_version).await?;
-    let has_sources =
-        collections.iter().any(|collection| collection.kind() == CollectionKind::Source);
-    let time =
-        at.map_or(if has_sources { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At);
+    let time = super::savepoint::choose_hold_time(&collections, at);
     let lease = lease.open_lease(client, "hold").await?;
     let (since, hold) = lease.hold_timestamp(&collections, time).await?;
     let mut record = json!({"since": since, "lease": lease.id()});

@@ -8,6 +8,7 @@ mod input;
 mod operator;
 mod read;
 mod resumption;
+mod savepoint;
 mod status;
 
 use clap::{Args, CommandFactory, Subcommand};
@@ -45,6 +46,9 @@ pub enum StoreCommand {
     /// Take and list read holds
     #[command(subcommand)]
     Hold(hold::Command),
+    /// Create, advance, list and drop named holds, which need no running process
+    #[command(subcommand)]
+    Savepoint(savepoint::Command),
     /// Win the election of a role, and then commit input lines under its epoch
     Elect(commit::ElectArguments),
     /// List and revoke leases
@@ -106,6 +110,7 @@ impl StoreCommand {
                 | Self::Listen(_)
                 | Self::Frontiers(_)
                 | Self::Hold(hold::Command::List { .. })
+                | Self::Savepoint(savepoint::Command::List { .. })
                 | Self::Lease(operator::LeaseCommand::List)
                 | Self::Tenant(operator::TenantCommand::List)
                 | Self::Events(_)
@@ -123,6 +128,7 @@ impl StoreCommand {
             Self::Listen(command) => command.run(client, output).await,
             Self::Frontiers(command) => command.run(client, output).await,
             Self::Hold(command) => command.run(client, output).await,
+            Self::Savepoint(command) => command.run(client, output).await,
             Self::Elect(command) => command.run(client, output).await,
             Self::Lease(command) => command.run(client, output).await,
             Self::Tenant(command) => command.run(client, output).await,

@@ -1,0 +1,216 @@
+//! Savepoints: named, durable holds that belong to no process.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_proto::control::{
+    CatalogMutation, CatalogRequest, ControlResponse, MAX_CATALOG_BATCH, SavepointEntry,
+};
+use jovial_proto::read::ReadTime;
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
+
+use crate::catalog::mark_partial;
+use crate::transport::extract_response;
+use crate::{Client, Collection, ReadHold};
+
+/// A named hold, which lasts until it is dropped or its time to live passes without an advance.
+#[derive(Clone, Debug)]
+pub struct Savepoint {
+    /// `TENANT/NAME` for one that the tenant owns, or a name without a slash.
+    pub name: String,
+    /// The collections stay readable from this timestamp.
+    pub since: Timestamp,
+    /// In order of id, including dropped ones. Each handle carries the history version of `since`.
+    pub collections: Vec<Collection>,
+    /// The time to live that an advance restarts.
+    pub ttl: Duration,
+    /// The time until it expires, to within a second.
+    pub remaining_ttl: Duration,
+    /// A forced recovery may have lost an advance, the drop, or one of the collections.
+    pub is_outdated: bool,
+}
+
+impl Client {
+    /// Keeps `collections` readable from `time`, also after a drop, until the savepoint is dropped or
+    /// `ttl` passes without an advance. It waits until every source has passed `time`, unless that is 0.
+    ///
+    /// Fails with `AlreadyExists` if `name` is taken, and with `Compacted` if `time` is no longer
+    /// readable. A tenant's credential needs a name `TENANT/NAME`.
+    pub async fn create_savepoint(
+        &self,
+        name: &str,
+        collections: &[Collection],
+        time: ReadTime,
+        ttl: Duration,
+    ) -> Result<Savepoint> {
+        let distinct = Vec::from_iter(BTreeSet::from_iter(collections.iter().cloned()));
+        if !(1..=MAX_CATALOG_BATCH).contains(&distinct.len()) {
+            return Err(Error::invalid(format!(
+                "a savepoint has 1 to {MAX_CATALOG_BATCH} collections: collection_count={}",
+                distinct.len()
+            )));
+        }
+        let descriptions = self.describe_live_collections(&distinct).await?;
+        let history_versions = Vec::from_iter(descriptions.iter().map(|it| it.history_version));
+        // The hold keeps the history until the partitions have logged the savepoint.
+        let (since, _hold) = self.hold_readable_timestamp(collections, time).await?;
+        let versioned = distinct.iter().zip(&history_versions);
+        let savepoint = Savepoint {
+            name: name.to_owned(),
+            since,
+            collections: versioned
+                .map(|(it, version)| it.with_history_version(Some(*version)))
+                .collect(),
+            ttl,
+            remaining_ttl: ttl,
+            is_outdated: false,
+        };
+        let (name, collections) = (name.to_owned(), distinct.iter().map(Collection::id).collect());
+        let mutation =
+            CatalogMutation::CreateSavepoint { name, collections, history_versions, since, ttl };
+        let result = self.complete_mutation(mutation).await;
+        result.map_err(|error| self.shared.names.interpret_error(error, &distinct))?;
+        match self.check_savepoint(&savepoint).await {
+            // The lease ended before the savepoint took effect.
+            Err(error) if error.kind == ErrorKind::Compacted => {
+                self.drop_savepoint(&savepoint.name).await.map_err(mark_partial)?;
+                Err(error)
+            }
+            result => result.map(|()| savepoint).map_err(mark_partial),
+        }
+    }
+
+    /// Moves the savepoint forward to `time`, and restarts its time to live, which `ttl` replaces.
+    ///
+    /// Fails with `NotFound` if it has expired, with `Invalid` if `time` is `At` a timestamp below its
+    /// own, and with `Compacted` if a forced recovery has replaced the history of a collection.
+    pub async fn advance_savepoint(
+        &self,
+        name: &str,
+        time: ReadTime,
+        ttl: Option<Duration>,
+    ) -> Result<Savepoint> {
+        let savepoint = self.find_savepoint(name).await?;
+        match time {
+            ReadTime::At(since) if since < savepoint.since => {
+                return Err(Error::invalid(format!(
+                    "a savepoint cannot move back: name={name:?}, since={}, requested_since={since}",
+                    savepoint.since
+                )));
+            }
+            ReadTime::At(_) => {}
+            _ => drop(self.describe_live_collections(&savepoint.collections).await?),
+        }
+        let (since, _hold) = self.hold_readable_timestamp(&savepoint.collections, time).await?;
+        let (name, since) = (name.to_owned(), since.max(savepoint.since));
+        let collections = savepoint.collections.iter().map(Collection::id).collect();
+        let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
+        self.change_catalog(mutation).await?;
+        let ttl = ttl.unwrap_or(savepoint.ttl);
+        Ok(Savepoint { since, ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
+    }
+
+    /// Releases the history that the savepoint keeps. Fails with `NotFound` if it has expired.
+    pub async fn drop_savepoint(&self, name: &str) -> Result<()> {
+        let mutation = CatalogMutation::DropSavepoint { name: name.to_owned() };
+        self.change_catalog(mutation).await.map(drop)
+    }
+
+    /// Returns a savepoint to read or resume from. Fails with `NotFound` if it does not exist or has
+    /// expired, and with `Compacted` if a forced recovery may have changed it or its history.
+    pub async fn get_savepoint(&self, name: &str) -> Result<Savepoint> {
+        let savepoint = self.find_savepoint(name).await?;
+        if savepoint.is_outdated {
+            let message = format!(
+                "a forced recovery may have lost changes of the savepoint, so advance or drop it: \
+                 name={name:?}, since={}",
+                savepoint.since
+            );
+            return Err(Error::new(ErrorKind::Compacted, message));
+        }
+        self.check_savepoint(&savepoint).await.map(|()| savepoint)
+    }
+
+    /// Like [`Self::get_savepoint`], but does not check that `since` is current and readable.
+    pub async fn find_savepoint(&self, name: &str) -> Result<Savepoint> {
+        let mut page = self.fetch_savepoints(name, String::new(), 1).await?;
+        page.pop().filter(|savepoint| savepoint.name == name).ok_or_else(|| {
+            let message = format!("savepoint does not exist or has expired: name={name:?}");
+            Error::new(ErrorKind::NotFound, message)
+        })
+    }
+
+    /// Returns the savepoints whose names start with `prefix`, in order of name. A tenant's credential
+    /// needs a `prefix` that starts with `TENANT/`.
+    pub async fn list_savepoints(&self, prefix: &str) -> Result<Vec<Savepoint>> {
+        let mut savepoints = Vec::<Savepoint>::new();
+        loop {
+            let after = savepoints.last().map(|last| last.name.clone()).unwrap_or_default();
+            match self.fetch_savepoints(prefix, after, u32::MAX).await? {
+                page if page.is_empty() => return Ok(savepoints),
+                page => savepoints.extend(page),
+            }
+        }
+    }
+
+    /// Holds `time`, checks the history versions, and waits until no source can skip it any more.
+    /// Only the hold prevents that, and a savepoint does not.
+    async fn hold_readable_timestamp(
+        &self,
+        collections: &[Collection],
+        time: ReadTime,
+    ) -> Result<(Timestamp, ReadHold)> {
+        let deadline = self.get_deadline();
+        let lease = self.get_or_open_lease().await?.with_timeout(self.timeout());
+        let (timestamp, hold) = lease.hold_timestamp(collections, time).await?;
+        let sources = collections.iter().filter(|it| it.kind() == CollectionKind::Source);
+        let sources = Vec::from_iter(sources.cloned());
+        for (source, state) in sources.iter().zip(self.describe_collections(&sources).await?) {
+            // A savepoint at 0 keeps the first time that becomes readable.
+            if state.upper <= timestamp && timestamp > Timestamp::MIN {
+                Box::pin(self.wait_until_readable(source, timestamp, deadline)).await?;
+            }
+        }
+        Ok((timestamp, hold))
+    }
+
+    /// Fails with `Compacted` unless each collection still has its history from `savepoint.since` on.
+    async fn check_savepoint(&self, savepoint: &Savepoint) -> Result<()> {
+        let Savepoint { name, since, collections, .. } = savepoint;
+        for (collection, state) in
+            collections.iter().zip(self.describe_collections(collections).await?)
+        {
+            if state.since > *since || collection.history_version() != Some(state.history_version) {
+                let message = format!(
+                    "{collection} has lost the history of the savepoint: name={name:?}, since={since}"
+                );
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_savepoints(
+        &self,
+        prefix: &str,
+        after: String,
+        limit: u32,
+    ) -> Result<Vec<Savepoint>> {
+        let request = CatalogRequest::ListSavepoints { prefix: prefix.to_owned(), after, limit };
+        let response = self.query_catalog(request, self.get_deadline()).await?;
+        let page = extract_response!(response, ControlResponse::Savepoints(page) => page)?;
+        let ids = BTreeSet::from_iter(page.iter().flat_map(|entry| &entry.collections).copied());
+        let found = self.find_collections(&Vec::from_iter(ids)).await?.into_iter().flatten();
+        let by_id = BTreeMap::from_iter(found.map(|collection| (collection.id(), collection)));
+        let resolve = |entry: SavepointEntry| {
+            let versions = entry.collections.iter().zip(entry.history_versions);
+            let collections = Vec::from_iter(versions.filter_map(|(id, version)| {
+                Some(by_id.get(id)?.with_history_version(Some(version)))
+            }));
+            let is_outdated = entry.is_outdated || collections.len() < entry.collections.len();
+            let SavepointEntry { name, since, ttl, remaining_ttl, .. } = entry;
+            Savepoint { name, since, collections, ttl, remaining_ttl, is_outdated }
+        };
+        Ok(page.into_iter().map(resolve).collect())
+    }
+}

@@ -1,0 +1,92 @@
+//! The calls on savepoints.
+
+use std::time::Duration;
+
+use jovial_api as api;
+use jovial_client::{Collection, Result, Savepoint};
+
+use super::history::{apply_history_versions, list_history_versions};
+use super::{check_entry_count, to_read_time};
+use crate::access::Caller;
+use crate::limits::MAX_TARGETS;
+use crate::session::{Session, translate_fenced};
+
+impl Session {
+    pub async fn create_savepoint(
+        &self,
+        caller: &Caller,
+        request: api::CreateSavepointRequest,
+    ) -> Result<api::Savepoint> {
+        caller.authorize_savepoint(&request.name)?;
+        let time = to_read_time(request.timestamp, request.freshness)?;
+        check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
+        let permit = self.take_name_memory(caller, &request.collections)?;
+        let collections = self.resolve_current_collections(caller, &request.collections).await?;
+        let collections = apply_history_versions(collections, &request.history_versions);
+        let (client, ttl) = (self.client.clone(), Duration::from_millis(request.ttl_ms));
+        let create =
+            async move { client.create_savepoint(&request.name, &collections, time, ttl).await };
+        let savepoint = self.run_to_completion(caller, permit, create).await;
+        Ok(to_api_savepoint(caller, savepoint.map_err(translate_fenced)?))
+    }
+
+    pub async fn advance_savepoint(
+        &self,
+        caller: &Caller,
+        request: api::AdvanceSavepointRequest,
+    ) -> Result<api::Savepoint> {
+        caller.authorize_savepoint(&request.name)?;
+        let time = to_read_time(request.timestamp, request.freshness)?;
+        let ttl = request.ttl_ms.map(Duration::from_millis);
+        let savepoint = self.client.advance_savepoint(&request.name, time, ttl).await;
+        Ok(to_api_savepoint(caller, savepoint.map_err(translate_fenced)?))
+    }
+
+    pub async fn get_savepoint(
+        &self,
+        caller: &Caller,
+        request: api::GetSavepointRequest,
+    ) -> Result<api::Savepoint> {
+        caller.authorize_savepoint(&request.name)?;
+        Ok(to_api_savepoint(caller, self.client.get_savepoint(&request.name).await?))
+    }
+
+    pub async fn drop_savepoint(
+        &self,
+        caller: &Caller,
+        request: api::DropSavepointRequest,
+    ) -> Result<api::DropSavepointResponse> {
+        caller.authorize_savepoint(&request.name)?;
+        self.client.drop_savepoint(&request.name).await?;
+        Ok(api::DropSavepointResponse {})
+    }
+
+    pub async fn list_savepoints(
+        &self,
+        caller: &Caller,
+        request: api::ListSavepointsRequest,
+    ) -> Result<api::ListSavepointsResponse> {
+        let prefix = caller.authorize_listing(&request.tenant)?.map(|tenant| format!("{tenant}/"));
+        let _permit = self.listings.take_units(caller, 1)?;
+        let _slot = self.listing_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        self.connection_backlog.check_capacity(caller)?;
+        let mut savepoints = self.client.list_savepoints(&prefix.unwrap_or_default()).await?;
+        savepoints.retain(|savepoint| caller.authorize_savepoint(&savepoint.name).is_ok());
+        let savepoints = savepoints.into_iter().map(|it| to_api_savepoint(caller, it));
+        Ok(api::ListSavepointsResponse { savepoints: savepoints.collect() })
+    }
+}
+
+fn to_api_savepoint(caller: &Caller, savepoint: Savepoint) -> api::Savepoint {
+    let Savepoint { name, since, mut collections, ttl, remaining_ttl, is_outdated } = savepoint;
+    collections.retain(|collection| caller.authorize_collection(collection.name()).is_ok());
+    api::Savepoint {
+        name,
+        since: since.0,
+        history_versions: list_history_versions(&collections),
+        collections: collections.iter().map(Collection::to_string).collect(),
+        ttl_ms: ttl.as_millis() as u64,
+        remaining_ttl_ms: remaining_ttl.as_millis() as u64,
+        is_outdated,
+    }
+}
