@@ -1,5 +1,7 @@
 # Isolation: hot tenants, overload, storms, hot keys and memory
 
+[Credits](flow-control.md) have since replaced the client's throttle and the leader's limits on work in flight.
+
 ## Problem
 
 Five targets were missed. Bystander p99 was 44 to 58 ms beside a hot tenant and 118 ms in a reconnect

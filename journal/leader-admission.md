@@ -1,5 +1,7 @@
 # Admission at the leader
 
+[Credits](flow-control.md) have since replaced the client's throttle and the leader's limits on work in flight.
+
 With the limits at the gateway, a tenant's write rate and share would multiply by the number of gateways, and a gateway's full
 disk would refuse writes that it never stores. Dividing each limit by the number of gateways would starve a tenant with one client.
 So the data plane admits what it leads. The price is that a refusal costs two data threads, where it cost one client thread; the

@@ -1,5 +1,7 @@
 # Overload that feeds itself
 
+[Credits](flow-control.md) have since replaced the client's throttle and the leader's limits on work in flight.
+
 ## Problem
 
 Three failures had no explanation. A fault run on starved cores committed nothing for 73 s. Runs near the peak

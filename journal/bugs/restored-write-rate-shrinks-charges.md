@@ -6,7 +6,6 @@
 - **Cause.** That fix kept the rates of the tenant's main debt only. The raise still scaled every other amount by the ratio of the last two rates.
 - **Fix.** Every debt keeps the rates of its parts, and every charge its own rate.
 - **Cost.** None.
-- **Not covered.** A charge that is sent between the two changes names the lower rate, so the raise shortens it on the other nodes.
-  The node that admitted it keeps the whole debt.
-  `keep_whole_charge_that_is_sent_while_write_rate_is_lowered` shows this, and is expected to fail.
-- **Tests.** The four `*_after_write_rate_is_lowered_and_restored`.
+- **Later fix.** A charge that was sent between the two changes named the lower rate, so the raise shortened it on the other nodes.
+  Debts and charges are now [in bytes](../flow-control.md#write-rates), so nothing is converted.
+- **Tests.** `keep_whole_charge_that_is_sent_while_write_rate_is_lowered` and `keep_maintenance_debt_after_write_rate_is_lowered_and_restored`.
