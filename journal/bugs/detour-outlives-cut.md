@@ -1,4 +1,4 @@
-# A detour outlived its cut, and its failure stranded requests (partly open)
+# A detour outlived its cut, and its failure stranded requests
 
 - **Found by:** a tester of the core. It came with the detours, and no release has it.
 - **Symptom:** After a cut link had healed, its traffic stayed on the detour for as long as the load lasted. When the detour's node was
@@ -12,7 +12,7 @@
   after its last use. Its timeout counts as a loss, and so does the close of the connection to its node. A large request that took a
   detour is not exempt from such a loss; that has no test of its own.
 - **Cost:** One or two more pings when a detour ends.
-- **Open:** If the detour's second connection is reset and is back within the timeout, only the timeout of the reply notices. The
-  detour's node would have to pass its losses on, which was not tried. `report_loss_on_detour_when_its_second_connection_is_reset` is expected to fail.
+- **Later fix:** A reset of the detour's second connection was noticed only by the timeout of the reply. The detour's node now passes its
+  losses on. See `report_loss_on_detour_when_its_second_connection_is_reset`.
 - **Tests:** `leave_detour_when_pongs_reach_its_ends_at_different_times`, `report_loss_on_detour_that_fails_as_direct_link_recovers`,
   `report_loss_on_detour_when_connection_to_its_node_closes` and `report_no_loss_when_working_detour_ends`.

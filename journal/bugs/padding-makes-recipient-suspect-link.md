@@ -1,4 +1,4 @@
-# The padding of a probe can make its recipient suspect a working link (open)
+# The padding of a probe can make its recipient suspect a working link
 
 - **Found by:** a unit test of the routes
 - **Symptom:** Beside a stalled link of 50 kB/s, the node at the other end of a link of 190 kB/s reports a possible loss. It then answers its
@@ -7,5 +7,5 @@
 - **Attempt:** Restarting the timeout at each message of padding removes the report. But on a link that is slower than the stalled one, the
   recipient then finds a stall without a bandwidth, beside which any prompt link counts as faster, and `probe_again_in_next_stall` fails. That
   could depose a leader, which costs more than a resend, so it was dropped.
-- **Test:** `assert_routes_by_size` exempts that node's reports, and only on such links.
-  `report_no_loss_on_link_that_carries_probe_padding` is expected to fail.
+- **Fix:** [Priorities](../link-priorities.md) replaced the probe.
+- **Test:** `send_short_messages_past_large_one_on_narrow_link`.

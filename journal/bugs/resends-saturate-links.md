@@ -1,4 +1,4 @@
-# Resends of a large transaction saturate a slow network (open)
+# Resends of a large transaction saturate a slow network (open in part)
 
 - **Found by:** a tester of the network
 - **Symptom:** With 2 MB/s from every node, a transaction of 3.6 MB on three partitions needs 10 MB of traffic. It caused 86 to 125 MB, ended
@@ -25,3 +25,6 @@
 | 1 | release | 12 | 6 | 26 to 62 MB | 7 | 9.1 s |
 | 1 and 2 | dev | 34 | 8 | 16 to 39 MB | 4 | 6.3 s |
 | All | dev | 18 | 0 | 15 to 31 MB | 1 | 5.2 s |
+
+[Priorities on links](../link-priorities.md) later replaced fixes 1 and 3 and their tests, and made `repeat_no_request_that_follows_loss` pass.
+Resent appends and staged rows are still logged in full.

@@ -3,6 +3,7 @@
 
 mod actor;
 mod backups;
+mod bulk;
 mod burst;
 mod holds;
 mod keyed;
@@ -304,6 +305,9 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
                 }
             }
         }
+    }
+    if scenario.faults[..] == [Fault::LowBandwidth] {
+        tasks.push(start_session("bulk").await.spawn_for_fault_phase(bulk::run_bulk_writer));
     }
     let (longest_waits, _) = futures::join!(join_all(measurements), join_all(tasks));
     drop(services);

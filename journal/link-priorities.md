@@ -1,0 +1,59 @@
+# Priorities on the links between nodes
+
+## Problem
+
+Heartbeats, votes and entries of 4 MiB shared one queue, which dropped messages above 32 MiB. Each symptom had its own remedy: notices of
+busy links, timeouts that were 20 times longer on them, a probe of the bandwidth, followers that voted a leader out, and detours by size.
+Messages below 64 KiB triggered none of them, and the probe caused false suspicions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A connection for each class | Not built. They share the buffer at the bottleneck, so a heartbeat still waits behind bulk data |
+| Priorities in the driver, with `TCP_NOTSENT_LOWAT` | Not built. That bounds only the sender's kernel, and the simulator does not run the driver |
+| A fixed window, as a relay has | Not built. 256 KiB is 5 s at 50 kB/s, and limits a round trip of 22 ms to 12 MB/s |
+| A window that follows the delay | Not built. A receiver that is short of CPU would look like a narrow link |
+| **A window that follows the delivery rate, in the plane's routes** | Chosen. A narrow link spreads the acknowledgements out, and a busy receiver sends them together |
+
+The plane knows its queues, and the simulator runs the same code. Relays share the queue of chunks, and keep a window for each channel,
+since each has its own reader. Snapshots share the window. Short messages bypass the queue without another copy, and their markers ride on the pings.
+
+Overtaking needed three changes:
+
+- A heartbeat can overtake Raft's probe, which the leader then sent again in full. A repeated probe now has no entries.
+- A short part of a transaction arrives long before a large one, and its leader would abort it. The coordinator now postpones that recovery.
+  It also records where each request went, so it repeats only those that can be lost.
+- Without a probe, only leading shows a node's bandwidth. A congested leader steps down unless its followers have had the same result.
+
+## Measurements
+
+`experiments/links/measure.py`, without TLS and with the data in memory. Both releases ran at once on the same four cores of a machine with a load
+average of 90 to 220, for 10 s. **Each figure is one run, and differences below a factor of two mean little.** The new build also has the
+[credits for requests](overload.md). The changes were not measured one by one. Each cell has 0.5.0, and then the new build.
+
+| Scenario | Small commits in other partitions: p50, ms | p99, ms | Longest, ms | Bulk, MB/s | Elections |
+|---|---|---|---|---|---|
+| 24 writers of 250 kB, loopback | 21, 27 | 46, 64 | 49, 67 | 97, 129 | 0, 0 |
+| The same at 20 MB/s | 31, 18 | 79, 80 | 105, 204 | 30, 25 | 0, 0 |
+| 16 writers of 50 kB at 2 MB/s | 6, 34 | 335, 104 | 384, 198 | 1.95, 1.87 | 0, 0 |
+| 16 writers of 30 kB at 1 MB/s | 7, 43 | 472, 275 | 1,036, 326 | 0.95, 0.94 | 7, 0 |
+| 3.6 MB on three partitions at 2 MB/s | 5, 4 | 1,882, 129 | 2,237, 538 | 1.31, 1.05 | 10, 1 |
+| Reads of 300 kB, one link at 100 kB/s | 4, 4 | 16, 35 | 2,234, 143 | 0.58, 1.05 | 0, 0 |
+| Commits of 300 kB, one node at 50 kB/s | 4, 5 | 14, 330 | 1,512, 1,526 | 0.09, 0.03 | 8, 4 |
+
+Earlier runs of 15 s, at different times and loads, had a p99 of 411 and 121 ms for 50 kB, with 8 and 0 elections; 473 and 94 ms for 30 kB, with 15 and 0;
+and 1,221 and 198 ms for 3.6 MB. On loopback they had 93 and 259 ms. With a round trip of 22 ms, a commit of 250 kB took 54 and 59 ms.
+
+A wiped node of five, with 30 MB in the cluster, was healthy again after 0.5 to 0.9 s before the change, and 0.6 to 1.0 s after it, in six runs each.
+In 16 seeds of the simulator's `low-bandwidth`, with large commits, the longest small commit took 2.6 s. One of 8 seeds of an earlier build took 4.6 s.
+
+## What did not improve
+
+- On loopback, a bulk load delays small commits as before. The link is probably not what they wait for.
+- **Large commits beside a node with narrow links are slower:** one took 9.6 s and one failed, where 0.5.0 took at most 1.3 s. Probably the client
+  keeps that node as its gateway, since it now answers short requests promptly. That was not confirmed.
+- A link that loses its bandwidth suddenly has up to a whole window in flight. It counts as cut until that has arrived.
+- Where all links are narrow, a large commit costs one election, and is sent again.
+
+Not measured: the return of a frozen node under load, the peak of small commits, and the CPU time of a short message.
