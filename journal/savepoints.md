@@ -7,7 +7,7 @@ retention as long as the longest outage, for every reader and all the time.
 |---|---|
 | A lease with a long duration, and ordinary holds | It would inherit the rules for moves and gaps. But a lease's token and sequence numbers belong to one process, and a savepoint is advanced by any. Not built |
 | A named hold in each partition | Creation and expiry would span partitions without a coordinator. Not built |
-| **An entry in the catalog, and each collection's lowest savepoint in its placement** | Chosen, as in the prototype. A move and a new leader get it with the placement, and compaction reads one more field |
+| **An entry in the catalog, and each collection's lowest savepoint in its placement** | Chosen, as in the [prototype](../experiments/unreleased-features/README.md). A move and a new leader get it with the placement, and compaction reads one more field |
 
 The cost is one catalog entry a second while any savepoint exists, which logs the elapsed monotonic time, and a catalog version for each advance.
 
