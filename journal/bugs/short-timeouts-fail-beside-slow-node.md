@@ -8,9 +8,14 @@
 - **Fix:** The 2 s that rule out a burst now count from an excess of 125 ms, so a leader whose round trip rises slowly steps down at 250 ms.
   None of 200 seeds then reached 5 s. The longest wait was 4.87 s, so the tests with short timeouts still need a seeded scheduler.
 - **Cost:** A leader with a steady excess of 125 to 250 ms steps down at the first burst above 250 ms. That made [leaders flap on links with jitter](leader-flaps-with-jitter.md).
-- **Open:** A leader whose excess stays under 250 ms is kept, so such commits time out for as long as that lasts: 20 s at a round trip of 240 ms.
+- **Second cause:** The remaining 4.87 s had two parts. At a rise of 50 ms a second, commits exceeded 300 ms from a round trip of 115 ms and the
+  leader left at 315 ms, which is 4 s, and the failover took 0.65 s more. And a transfer to the preferred leader that the slow links made fail
+  restarted the 2 s for which a new leader is not judged.
+- **Second fix:** Only the election starts those 2 s, and half the margin suffices for a round trip that has risen for 2 s without a break.
+  Together they brought the longest wait of 200 seeds to 3.19 s. They were not measured apart.
+- **Open:** A leader whose excess settles under 250 ms within 2 s, or under 125 ms, is kept, so such commits time out for as long as that lasts: 20 s at a round trip of 240 ms.
   Nodes do not know their clients' timeouts, and every margin leaves a timeout that is too short. A lower one would depose the leaders of distant
   zones and those with bursts of load, which `change_leader_at_most_once_at_any_distance_of_its_zone` and
   `keep_leader_whose_round_trip_rises_in_bursts` forbid. It was not tried.
-- **Tests:** `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin` and `commit_beside_a_slow_node_with_a_timeout_of_300_ms`.
+- **Tests:** `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin`, `replace_slow_leader_whose_transfer_has_failed` and `commit_beside_a_slow_node_with_a_timeout_of_300_ms`.
   `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` is expected to fail.

@@ -17,8 +17,8 @@ use super::node_state::NodeState;
 use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
 use super::timing::{
-    HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, SLOW_LEADER_MARGIN,
-    STABLE_TICKS, TICK, TRANSFER_TICKS,
+    HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS,
+    MIN_ROUND_TRIP_RISE, SLOW_LEADER_MARGIN, STABLE_TICKS, TICK, TRANSFER_TICKS,
 };
 use crate::storage::DiskLevel;
 
@@ -45,6 +45,10 @@ pub struct Leader {
     full_voter_ticks: u32,
     /// How long a quorum of followers has been faster by half of `SLOW_LEADER_MARGIN` without a break.
     slow_ticks: u32,
+    /// The quorum round trip at its latest rise, and the ticks since then.
+    last_rise: (Option<Duration>, u32),
+    /// How long the quorum round trip has risen without a break.
+    rising_ticks: u32,
     /// How much longer the preferred leader must not be slower before it gets the leadership back.
     pub return_delay_ticks: u32,
     age_ticks: u32,
@@ -176,6 +180,20 @@ impl Leader {
         core.get_quorum().is_reached(self.list_supporters(core, is_faster))
     }
 
+    /// Is called once in each tick. `round_trip` is measured once in `HEARTBEAT_TICKS`.
+    fn record_rise(&mut self, round_trip: Option<Duration>) {
+        let (previous, elapsed_ticks) = &mut self.last_rise;
+        *elapsed_ticks += 1;
+        if round_trip > previous.map(|it| it + MIN_ROUND_TRIP_RISE) {
+            self.rising_ticks = self.rising_ticks.saturating_add(*elapsed_ticks);
+        } else if *elapsed_ticks >= 2 * HEARTBEAT_TICKS {
+            self.rising_ticks = 0;
+        } else {
+            return;
+        }
+        self.last_rise = (round_trip, 0);
+    }
+
     /// Is called once in each tick. Returns whether a faster quorum should elect another leader.
     fn review_round_trips(&mut self, core: &RaftCore) -> bool {
         let is_preferred_slower =
@@ -188,10 +206,19 @@ impl Leader {
         // A round trip that rises gradually has shown that it is no burst before it reaches the margin.
         let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN / 2, |_| true);
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
-        // A burst of load can add as much for a moment.
-        let margin = SLOW_LEADER_MARGIN * if self.slow_ticks < STABLE_TICKS { 2 } else { 1 };
+        self.record_rise(core.quorum_round_trip);
+        let margin = if self.rising_ticks >= STABLE_TICKS {
+            // Commits would be slow for as long as it takes to reach the whole margin.
+            SLOW_LEADER_MARGIN / 2
+        } else if self.slow_ticks >= STABLE_TICKS {
+            SLOW_LEADER_MARGIN
+        } else {
+            // A burst of load can add as much for a moment.
+            SLOW_LEADER_MARGIN * 2
+        };
+        // A transfer that the slow links have made fail must not delay this.
         is_slow
-            && self.is_settled()
+            && self.age_ticks >= STABLE_TICKS
             && self.has_faster_quorum(core, margin, |node| self.is_caught_up(core, node))
     }
 

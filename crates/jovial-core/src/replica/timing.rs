@@ -18,8 +18,11 @@ pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
 /// The longest that a replica with slow syncs waits for the result of its vote.
 pub const MAX_VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A leader whose round trip exceeds twice that of a quorum by this steps down, once the excess has
-/// been over half of it for `STABLE_TICKS`. It gets the leadership back within half of this margin.
+/// been over half of it for `STABLE_TICKS`. Half of it suffices once the round trip has risen for that long.
+/// The leader gets the leadership back within half of this margin.
 pub const SLOW_LEADER_MARGIN: Duration = Duration::from_millis(250);
+/// A round trip is rising while it gains more than this within every two heartbeats.
+pub const MIN_ROUND_TRIP_RISE: Duration = Duration::from_millis(2);
 /// The timeouts of a group are this many times longer while a large message delays the others on a link.
 pub const BUSY_LINK_FACTOR: u32 = 20;
 /// The longest round trip, in heartbeats, at which a follower can count as caught up.

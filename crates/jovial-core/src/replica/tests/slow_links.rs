@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use jovial_types::NodeId;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, GROUP};
 use crate::replica::ReplicaMessage;
 use crate::replica::message::Body;
 
@@ -112,13 +112,33 @@ fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
 fn replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     let mut slow = SlowNode::start(&mut cluster, 1, 0);
-    while slow.delay_millis < 140 {
-        assert!(slow.delay_millis > 120 || cluster.get_node(1).is_ready);
+    while slow.delay_millis < 75 {
+        assert!(slow.delay_millis > 60 || cluster.get_node(1).is_ready);
         slow.delay_millis += 1;
         slow.run_for(&mut cluster, 40);
     }
     slow.run_for(&mut cluster, 500);
     assert!(matches!(cluster.find_leader(), Some(2 | 3)));
+}
+
+#[test]
+fn replace_slow_leader_whose_transfer_has_failed() {
+    // After some of these pauses, the transfer to the preferred leader begins on links that are too slow.
+    for pause_millis in (0..2500).step_by(100) {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        SlowNode::start(&mut cluster, 1, 225).run_for(&mut cluster, 5000);
+        let leader = cluster.find_leader().expect("the group has no leader");
+        cluster.run_for(pause_millis);
+        let mut slow = SlowNode::start(&mut cluster, leader, 0);
+        for step in 0..600 {
+            // The successor then lacks entries, so the transfer takes a round trip.
+            let _ = cluster.get_node(leader).host.propose(GROUP, "entry".into());
+            slow.delay_millis = step.min(350);
+            slow.run_for(&mut cluster, 5);
+        }
+        let successor = cluster.find_leader();
+        assert!(successor.is_some_and(|it| it != leader), "pause_millis={pause_millis}");
+    }
 }
 
 #[test]
