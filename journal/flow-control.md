@@ -32,6 +32,7 @@ its partitions together have fewer in flight than are free.
 | Only a flow's own queue refused calls | 3,000 small flows each stayed below the least length, so calls waited until their timeout | The wait is also estimated from the whole queue |
 | Any silence of 200 ms excused twice the queue | The allowance grew with the overload: 13 s of backlog | Only the calls of the silence count, and the allowance decays |
 | A read kept its credits while it waited for a source | Wide reads of stalled sources stalled other tenants for 500 ms on an idle store | At most 32 credits, for 100 ms, and half of the total |
+| The base latency counted up to 100 ms plus two round trips | With syncs of 120 ms the grant stayed at its minimum: 425 of 2,978 table writes/s, against 2,524 in 0.5.0 | The cap also has three syncs of the leader's log |
 | Wide listens had only the bulk limit | They used up the delay that it allows: other tenants' mean commit rose from 4 ms to 9-14, against 6-10 in 0.5.0 | The former rate is a ceiling again |
 
 The last two changes have unit tests, and were not measured on a cluster.

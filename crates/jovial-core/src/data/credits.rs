@@ -88,6 +88,7 @@ impl DataPlane {
     /// Tells the gateways of a change in their credits.
     pub(super) fn send_grants(&mut self, now: Monotonic) {
         let grants = &mut self.admission.grants;
+        grants.sync_latency = self.replicas.get_sync_latency();
         for gateway in grants.update_grant(now, self.link.timeline().get_min_round_trip()) {
             self.outbox.send(Outgoing::Message(gateway, DataMessage::Grant(grants.grant())));
         }

@@ -254,8 +254,14 @@ impl ReplicaHost {
         }
     }
 
+    /// Returns a lower bound of the duration of the log's latest sync.
+    pub fn get_sync_latency(&self) -> Duration {
+        self.sync_queue.get_sync_latency()
+    }
+
     /// Handles the sync of log commands.
     pub fn handle_log_event(&mut self, event: LogEvent) {
+        self.sync_queue.record_sync();
         while let Some(batch) = self.sync_queue.pop_synced(event.synced_sequence) {
             self.node_state.synced_sequence = event.synced_sequence;
             for group in batch.groups {

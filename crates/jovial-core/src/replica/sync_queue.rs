@@ -1,12 +1,13 @@
 //! Log commands that are not synced yet, and the messages that wait for them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use jovial_types::{GroupId, NodeId};
 
 use super::durable::GroupWrite;
 use super::message::GroupMessage;
-use super::timing::SYNC_STALL_TICKS;
+use super::timing::{SYNC_STALL_TICKS, TICK};
 
 #[derive(Default)]
 pub struct UnsyncedBatch {
@@ -23,6 +24,8 @@ pub struct SyncQueue {
     /// The commands from `synced_sequence + 1` on.
     batches: VecDeque<UnsyncedBatch>,
     unsynced_bytes: usize,
+    /// The age of the oldest batch of the latest sync.
+    sync_ticks: u32,
 }
 
 impl SyncQueue {
@@ -55,6 +58,16 @@ impl SyncQueue {
     ) -> Option<&mut Vec<(NodeId, GroupMessage)>> {
         let offset = sequence.checked_sub(self.synced_sequence + 1)?;
         Some(&mut self.batches[offset as usize].messages)
+    }
+
+    /// Returns a lower bound of the latest sync's duration, which is zero for one shorter than a tick.
+    pub fn get_sync_latency(&self) -> Duration {
+        TICK * self.sync_ticks.saturating_sub(1)
+    }
+
+    /// Call it once for each sync, before `pop_synced`.
+    pub fn record_sync(&mut self) {
+        self.sync_ticks = self.batches.front().map_or(0, |batch| batch.age_ticks);
     }
 
     /// Removes the oldest batch if its sequence is at most `synced_sequence`.

@@ -23,8 +23,11 @@ const MAX_BULK_LATENCY: Duration = Duration::from_millis(400);
 /// The base latency is the lowest that was seen. It rises to the lowest of such a period among the
 /// writes that began with the least work in flight, since the others would raise it without end.
 const BASE_LATENCY_PERIOD: Duration = Duration::from_secs(1);
-/// Other leaders' load can raise the base latency. It counts up to this plus two round trips.
+/// Other leaders' load can raise the base latency. It counts up to this plus two round trips and
+/// `SYNCS_PER_WRITE` syncs, which a lower load would not shorten.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(100);
+/// A write waits for the sync in progress and for its own, and the measured duration is a lower bound.
+const SYNCS_PER_WRITE: u32 = 3;
 /// All gateways together may always have this cost in flight, and each one `MIN_LIMIT`.
 const MIN_TOTAL_COST: u64 = 256;
 const MIN_LIMIT: u64 = 32;
@@ -111,6 +114,8 @@ struct Interval {
 
 #[derive(Default)]
 pub struct GrantController {
+    /// How long a sync of this node's log takes.
+    pub sync_latency: Duration,
     grant: Grant,
     max_grant: Grant,
     /// The grant that was sent last, and when.
@@ -227,7 +232,8 @@ impl GrantController {
             self.base_latency = self.next_base_latency.0.or(self.base_latency);
             self.next_base_latency = (None, now);
         }
-        self.base_latency.unwrap_or(round_trip).min(MAX_BASE_LATENCY + 2 * round_trip)
+        let max_latency = MAX_BASE_LATENCY + 2 * round_trip + SYNCS_PER_WRITE * self.sync_latency;
+        self.base_latency.unwrap_or(round_trip).min(max_latency)
     }
 
     /// Adjusts the grant if that is due. Returns the gateways that must be sent it. `round_trip` is

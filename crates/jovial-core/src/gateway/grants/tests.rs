@@ -12,6 +12,8 @@ struct Model {
     now: Monotonic,
     /// The latency on an idle node.
     delay: Duration,
+    /// The part of `delay` that is the network's.
+    round_trip: Duration,
     cost_per_step: u64,
     busy_until: Monotonic,
     in_flight: VecDeque<(Monotonic, Work)>,
@@ -33,6 +35,7 @@ impl Model {
             controller: GrantController::new(Grant::default().total),
             now: Monotonic::ZERO,
             delay: Duration::from_millis(delay_ms),
+            round_trip: Duration::from_millis(delay_ms) / 2,
             cost_per_step,
             busy_until: Monotonic::ZERO,
             in_flight: VecDeque::new(),
@@ -57,7 +60,7 @@ impl Model {
             while let Some((_, work)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
                 self.controller.finish_work(self.now, work, true);
             }
-            self.message_count += self.controller.update_grant(self.now, self.delay / 2).len();
+            self.message_count += self.controller.update_grant(self.now, self.round_trip).len();
             let weight = u64::from(step >= 15_000);
             if step % 10 == 0 {
                 summary.mean_latency_ms +=
@@ -112,6 +115,18 @@ fn follow_bandwidth_times_delay_under_overload() {
 }
 
 #[test]
+fn keep_throughput_when_syncs_become_slow() {
+    for sync_ms in [120, 300] {
+        let mut model = Model::new(2, 10);
+        model.run_load(WorkClass::Write, 20, 4);
+        model.controller.sync_latency = Duration::from_millis(sync_ms - 50);
+        model.delay = Duration::from_millis(3 * sync_ms);
+        let summary = model.run_load(WorkClass::Write, 20, 4);
+        assert!(summary.busy_percent >= 90, "sync_ms={sync_ms}: {summary:?}");
+    }
+}
+
+#[test]
 fn keep_latency_of_others_beside_dominant_tenant_or_bulk_load() {
     for (class, tenant_count, cost) in [(WorkClass::Write, 1, 4), (WorkClass::BulkWrite, 24, 256)] {
         let summary = Model::new(2, 100).run_load(class, tenant_count, cost);
@@ -128,6 +143,7 @@ fn widen_dominant_share_again_if_least_share_does_not_help_others() {
     model.run_load(WorkClass::Write, 1, 4);
     // The base latency stays low, as on a node whose disk is slow for most syncs.
     model.delay = Duration::from_millis(20);
+    model.round_trip = model.delay / 2;
     let summary = model.run_load(WorkClass::Write, 1, 4);
     assert!(summary.busy_percent >= 90, "{summary:?}");
 }
