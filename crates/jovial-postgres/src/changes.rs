@@ -30,6 +30,7 @@ pub async fn apply_changes(
 ) -> anyhow::Result<anyhow::Error> {
     let mut parser = LogicalReplicationParser::with_protocol_version(1);
     let (mut open, mut pending, mut submitted_at) = (None, FuturesOrdered::new(), Instant::now());
+    let mut described_table = None;
     loop {
         let event = tokio::select! {
             biased;
@@ -48,7 +49,9 @@ pub async fn apply_changes(
             }
             (ReplicationEvent::XLogData { data, .. }, Some(transaction)) => {
                 let message = parser.parse_wal_message_bytes(data)?.message;
-                if let Err(cause) = apply_message(transaction, schema, message) {
+                if let Err(cause) =
+                    apply_message(transaction, schema, message, &mut described_table)
+                {
                     return Ok(cause);
                 }
                 transaction.stage().await?;
@@ -95,12 +98,15 @@ fn encode_tuple(
     Ok(definition.encode_row(&values)?)
 }
 
-/// Fails if `message` cannot be applied to the rows that the tables have.
+/// Fails if `message` cannot be applied to the rows that the tables have. `described_table` is the
+/// published table that the previous message described, if any.
 fn apply_message(
     transaction: &mut Transaction,
     schema: &Schema,
     message: Message,
+    described_table: &mut Option<u32>,
 ) -> anyhow::Result<()> {
+    let root = described_table.take();
     let get_table = |oid| schema.tables.get(&oid).context("the publication has a new table");
     let replaces_row = matches!(message, Message::Update { .. } | Message::Delete { .. });
     let (oid, old, new) = match message {
@@ -115,8 +121,24 @@ fn apply_message(
             }
             return Ok(());
         }
-        // A partition is described too, although its changes name the root.
-        Message::Relation { relation_id, .. } if !schema.tables.contains_key(&relation_id) => {
+        // A partition is described directly after its root, although its changes name the root.
+        Message::Relation { relation_id, relation_name, replica_identity, columns, .. }
+            if !schema.tables.contains_key(&relation_id) =>
+        {
+            if let Some(root) = root
+                && replica_identity != FULL_IDENTITY
+            {
+                let definition = &get_table(root)?.0;
+                let identity = Vec::from_iter(
+                    columns.iter().filter(|it| it.is_key()).map(|it| it.name.to_string()),
+                );
+                let is_sufficient =
+                    definition.needs_upserts() && definition.is_key_logged(&identity);
+                anyhow::ensure!(
+                    is_sufficient || !definition.identifies_old_rows(),
+                    "the replica identity of partition {relation_name} has changed"
+                );
+            }
             return Ok(());
         }
         Message::Relation { relation_id, namespace, relation_name, replica_identity, columns } => {
@@ -131,6 +153,7 @@ fn apply_message(
                 && is_full == definition.has_full_identity
                 && actual.eq(expected);
             anyhow::ensure!(is_unchanged, "the definition of {name} has changed");
+            *described_table = Some(relation_id);
             return Ok(());
         }
         _ => return Ok(()),

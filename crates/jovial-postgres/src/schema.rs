@@ -25,7 +25,7 @@ const POLL_INTERVAL_PER_QUERY_DURATION: u32 = 20;
 const QUERY: &str = "
 SELECT coalesce(json_agg(definition ORDER BY name), '[]') FROM (
   SELECT c.oid::int8 AS oid, schemaname || '.' || tablename AS name, relreplident = 'f' AS has_full_identity,
-    leaves.logs_old_rows,
+    leaves.logs_old_rows, leaves.identities,
     json_build_array(leaves.files, types.versions, p.xmin,
       (SELECT json_agg(oid ORDER BY oid) FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
       (SELECT json_agg(oid ORDER BY oid) FROM pg_publication_namespace WHERE pnpubid = p.oid)
@@ -46,6 +46,12 @@ SELECT coalesce(json_agg(definition ORDER BY name), '[]') FROM (
       SELECT c.oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = id AND c.relkind = 'p'
     )
     SELECT coalesce(bool_and(leaf.relreplident = 'f'), false) AS logs_old_rows,
+      coalesce(jsonb_agg(DISTINCT to_jsonb(ARRAY(
+        SELECT attname FROM pg_index, pg_attribute
+        WHERE indrelid = leaf.oid AND attrelid = leaf.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
+          AND CASE leaf.relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
+        ORDER BY attname
+      ))) FILTER (WHERE c.relkind = 'p'), '[]') AS identities,
       json_agg(leaf.relfilenode ORDER BY id) FILTER (WHERE c.relkind = 'p') AS files
     FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = id LIMIT 1) leaf WHERE leaf.relkind <> 'p'
   ) leaves,
@@ -88,6 +94,8 @@ pub struct Definition {
     pub has_full_identity: bool,
     /// An update or a delete has the whole old row. That depends on the identity of each partition.
     logs_old_rows: bool,
+    /// The columns of each partition's replica identity index, or none if it has no such index.
+    identities: Vec<Vec<String>>,
 }
 
 pub struct Schema {
@@ -166,7 +174,15 @@ impl Definition {
 
     /// Returns whether an update or a delete tells which row it replaces.
     pub fn identifies_old_rows(&self) -> bool {
-        self.has_key() || self.logs_old_rows
+        self.logs_old_rows
+            || (self.has_key() && self.identities.iter().all(|it| self.is_key_logged(it)))
+    }
+
+    /// Returns whether a partition whose replica identity index has the columns `identity` logs the
+    /// old key. Without such an index, it logs the whole row or refuses updates and deletes.
+    pub fn is_key_logged(&self, identity: &[String]) -> bool {
+        identity.is_empty()
+            || self.columns.iter().all(|column| !column.is_key || identity.contains(&column.name))
     }
 
     fn has_key(&self) -> bool {

@@ -226,6 +226,39 @@ fn follow_commands_that_log_no_rows() {
 
 #[test]
 #[ignore = "needs Debian's postgresql package"]
+fn follow_partition_whose_replica_identity_differs_from_key_of_root() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE parts (id int PRIMARY KEY, code int NOT NULL) PARTITION BY LIST (id);
+        CREATE TABLE part (code int NOT NULL CONSTRAINT by_code UNIQUE, id int NOT NULL);
+        ALTER TABLE part REPLICA IDENTITY USING INDEX by_code;
+        ALTER TABLE parts ATTACH PARTITION part DEFAULT;
+        INSERT INTO parts SELECT g, g FROM generate_series(1, 5) g;
+        CREATE PUBLICATION everything FOR TABLE parts WITH (publish_via_partition_root)",
+    );
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["parts"]);
+    for sql in [
+        "DELETE FROM parts WHERE id = 1",
+        "UPDATE parts SET id = 12 WHERE id = 2",
+        "ALTER TABLE part REPLICA IDENTITY DEFAULT; DELETE FROM parts WHERE id = 3",
+        // No poll can observe an identity that one transaction sets and resets.
+        "ALTER TABLE part REPLICA IDENTITY USING INDEX by_code; DELETE FROM parts WHERE id = 4;
+        ALTER TABLE part REPLICA IDENTITY DEFAULT",
+    ] {
+        postgres.run_sql(sql);
+        postgres.wait_until_replicated(&cluster, &["parts"]);
+    }
+    let get_slot = || postgres.run_sql("SELECT active_pid FROM pg_replication_slots WHERE active");
+    wait_until("the slot", || !get_slot().is_empty());
+    let slot = get_slot();
+    postgres.run_sql("UPDATE parts SET id = 15 WHERE id = 5");
+    postgres.wait_until_replicated(&cluster, &["parts"]);
+    assert_eq!(get_slot(), slot, "an identity that has the key caused a snapshot");
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
 fn retract_rows_after_change_of_time_zone() {
     let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
     postgres.run_sql(
