@@ -42,9 +42,8 @@ fn kill_survivor(fleet: &mut Fleet) {
     fleet.cluster.nodes[0].kill();
 }
 
-/// Wipes nodes 1 and 2, rebuilds the store from node 0, and accepts the collections, which must be
-/// `expected_names`.
-fn recover_from_survivor(fleet: &mut Fleet, expected_names: &[&str]) {
+/// Wipes nodes 1 and 2, and rebuilds the store from node 0, which must refuse `expected_names`.
+fn rebuild_from_survivor(fleet: &mut Fleet, expected_names: &[&str]) {
     for node in &mut fleet.cluster.nodes[1..] {
         node.kill();
         std::fs::remove_dir_all(node.spec.data_dir.as_ref().unwrap()).unwrap();
@@ -57,6 +56,11 @@ fn recover_from_survivor(fleet: &mut Fleet, expected_names: &[&str]) {
         .expect_success();
     let names = BTreeSet::from_iter(lines.iter().filter_map(|it| it["table"].as_str()));
     assert_eq!(Vec::from_iter(names), expected_names);
+}
+
+/// Rebuilds the store, and accepts the collections, which must be `expected_names`.
+fn recover_from_survivor(fleet: &mut Fleet, expected_names: &[&str]) {
+    rebuild_from_survivor(fleet, expected_names);
     run_jovial(fleet, &["recover", "accept", "--all", "--accept-risk"]).expect_success();
 }
 
@@ -258,4 +262,23 @@ async fn refuse_passed_time_that_lost_append_answered_in_advance() {
         client.read(&[ReadTarget::all(&source)], ReadTime::Latest).await.unwrap().timestamp();
     let second = read_keys(&client, &source, ReadTime::At(timestamp)).await;
     assert!(second.is_err(), "the answer has changed: {second:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the intact collection is not described")]
+async fn describe_intact_collection_beside_refused_one() {
+    let mut fleet = start_fleet().await;
+    run_jovial(&fleet, &["collection", "create", "t/refused"]).expect_success();
+    run_jovial(&fleet, &["collection", "show", "t/refused"]).expect_success();
+    kill_survivor(&mut fleet);
+    rebuild_from_survivor(&mut fleet, &["t/refused"]);
+    run_jovial(&fleet, &["collection", "create", "t/intact"]).expect_success();
+    run_jovial(&fleet, &["collection", "show", "t/intact"]).expect_success();
+
+    let show = ["collection", "show", "t/intact", "t/refused", "--timeout", "5s"];
+    let finished = run_jovial(&fleet, &show);
+    let is_described = finished.get_lines().iter().any(|line| line["name"] == "t/intact");
+    let output = format!("{:?} {}", finished.get_lines(), finished.get_stderr());
+    assert!(output.contains("recover accept"), "{output}");
+    assert!(is_described, "the intact collection is not described: {output}");
 }

@@ -163,6 +163,30 @@ async fn refuse_to_report_a_key_as_committed_after_a_restore_of_some_tables() {
     assert!(commit("acme/orders", "acme/new").await.unwrap());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeat is a duplicate without its rows")]
+async fn refuse_to_report_a_key_of_another_tenant_as_committed_after_a_restore() {
+    let mut cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["collection", "create", "acme/orders", "other/orders"]);
+    cluster.run(&["backup", &backup, "--tenant", "acme"]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let mut session = connect_session(&address).unwrap();
+    let write = api::Write { table: "acme/orders".into(), key: "row".into(), ..Default::default() };
+    let (writes, idempotency_key) = (vec![write], "other/lost".into());
+    let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+    session.commit(request.clone()).await.unwrap();
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["restore", &backup]);
+
+    let result = session.commit(request).await;
+    assert!(cluster.read_keys("acme/orders").is_empty());
+    let status = result.expect_err("the repeat is a duplicate without its rows");
+    assert!(status.message().contains("a restore has since replaced tables"), "{status}");
+}
+
 /// Returns a cluster with `acme/orders` whose timeline is an hour ahead, as it is after a step of
 /// the clocks that was undone.
 fn start_cluster_ahead(backup: &str) -> (TestCluster, u64) {

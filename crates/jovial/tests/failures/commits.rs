@@ -7,7 +7,7 @@ use std::time::Duration;
 use jovial_bench::Target;
 use jovial_bench::workload::Direction;
 use jovial_client::*;
-use jovial_proto::data::{Attempt, DataRequest, Mutation, Outcome};
+use jovial_proto::data::{Attempt, DataRequest, Mutation, Outcome, StreamBatch};
 use jovial_proto::{CollectionTimes, Rejection, read};
 
 use crate::load::Load;
@@ -356,4 +356,34 @@ async fn refuse_freshest_read_of_dropped_table_on_deposed_leader() {
     let answer =
         store.cluster.admin().send_request(&store.cluster.addresses()[leader], request).await;
     assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the row was inserted over the storage quota")]
+async fn refuse_ordinary_table_as_stream_table_over_storage_quota() {
+    let store = Store::start().await;
+    let tables = store.create_tables("t", 1, Duration::ZERO).await;
+    let lease = open_lease(&store.client, "writer").await;
+    commit_key(&lease, &tables, 0).await.unwrap();
+    store.cluster.run(&["tenant", "set-quota", "t0", "--storage", "1"]);
+    let lease = lease.with_timeout(Duration::from_secs(4));
+    let is_refused = async || {
+        commit_key(&lease, &tables, 0).await.is_err_and(|it| it.message.contains("storage quota"))
+    };
+    wait_until("the quota to be enforced", is_refused).await;
+
+    let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
+    let mut commit = build_commit(attempt, &tables, 1);
+    if let DataRequest::Commit { parts, .. } = &mut commit {
+        let epoch = (tables[0].id(), 0);
+        parts[0].metadata_versions.push(epoch);
+        parts[0].batch = Some(Box::new(StreamBatch {
+            timestamp_count: 1,
+            write_offsets: vec![0],
+            epoch: Some(epoch),
+            ..StreamBatch::default()
+        }));
+    }
+    let answer = store.send_attempt(&commit).await;
+    assert!(answer.is_err(), "the row was inserted over the storage quota: {answer:?}");
 }
