@@ -10,7 +10,7 @@ use super::Launcher;
 use super::fleet::Child;
 use crate::clock::convert_to_micros;
 use crate::record::{FaultRecord, Schedule, Slot, Target};
-use crate::workload::{Action, Direction, Fault, Role};
+use crate::workload::{Action, Direction, Fault, Role, Selection};
 
 /// Orders the steps of one instant, so that a fault can follow another on the same target.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,11 +70,13 @@ impl Launcher {
     }
 
     async fn start_fault(&self, index: usize, fault: &Fault) -> Result<FaultRecord> {
-        // Random faults come one at a time, and a lost disk stays a fault until its node has caught
-        // up. Losing another one meanwhile would take two of a group's three replicas.
+        // A lost disk stays a fault until its node has caught up. Losing another one meanwhile would
+        // take two of a group's three replicas, which only a higher `count` or an overlap asks for.
         let (targets, led_partitions) = if fault.action.is_disk_action()
-            && self.workload().random_faults.is_some()
+            && fault.count == 1
+            && fault.select != Selection::All
             && let Some(target) = self.find_recovering_node().await
+            && !self.faulted_targets.borrow().contains(&target)
         {
             (vec![target], Vec::new())
         } else {
