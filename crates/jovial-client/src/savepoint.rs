@@ -83,7 +83,8 @@ impl Client {
     /// Moves the savepoint forward to `time`, and restarts its time to live, which `ttl` replaces.
     ///
     /// Fails with `NotFound` if it has expired, with `Invalid` if `time` is `At` a timestamp below its
-    /// own, and with `Compacted` if a forced recovery has replaced the history of a collection.
+    /// own, and with `Compacted` if a forced recovery has replaced the history of a collection. Once one
+    /// of its sources is dropped, any `time` but its own is `NotFound`.
     pub async fn advance_savepoint(
         &self,
         name: &str,
@@ -98,7 +99,11 @@ impl Client {
                     savepoint.since
                 )));
             }
-            ReadTime::At(_) => {}
+            ReadTime::At(since) if since == savepoint.since => {}
+            // The offset may come from a later source of the same name, which the savepoint does not hold.
+            ReadTime::At(_) => {
+                drop(self.describe_live_collections(&select_sources(&savepoint.collections)).await?)
+            }
             _ => drop(self.describe_live_collections(&savepoint.collections).await?),
         }
         let (since, _hold) = self.hold_readable_timestamp(&savepoint.collections, time).await?;
@@ -163,8 +168,7 @@ impl Client {
         let deadline = self.get_deadline();
         let lease = self.get_or_open_lease().await?.with_timeout(self.timeout());
         let (timestamp, hold) = lease.hold_timestamp(collections, time).await?;
-        let sources = collections.iter().filter(|it| it.kind() == CollectionKind::Source);
-        let sources = Vec::from_iter(sources.cloned());
+        let sources = select_sources(collections);
         for (source, state) in sources.iter().zip(self.describe_collections(&sources).await?) {
             // A savepoint at 0 keeps the first time that becomes readable.
             if state.upper <= timestamp && timestamp > Timestamp::MIN {
@@ -183,6 +187,14 @@ impl Client {
             if state.since > *since || collection.history_version() != Some(state.history_version) {
                 let message = format!(
                     "{collection} has lost the history of the savepoint: name={name:?}, since={since}"
+                );
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
+            // The first append to a source can skip a savepoint at 0.
+            if let Some((_, end)) = state.gaps.iter().find(|it| (it.0..it.1).contains(since)) {
+                let message = format!(
+                    "the savepoint is in a gap of {collection}, so advance it to the gap's end: \
+                     name={name:?}, since={since}, gap_end={end}"
                 );
                 return Err(Error::new(ErrorKind::Compacted, message));
             }
@@ -213,4 +225,8 @@ impl Client {
         };
         Ok(page.into_iter().map(resolve).collect())
     }
+}
+
+fn select_sources(collections: &[Collection]) -> Vec<Collection> {
+    collections.iter().filter(|it| it.kind() == CollectionKind::Source).cloned().collect()
 }

@@ -24,6 +24,8 @@ const QUERY_CALLS: &[&str] = &[
     "list_collections",
     "describe_collection",
     "list_views",
+    "get_savepoint",
+    "list_savepoints",
     "open_lease",
     "renew_lease",
     "campaign",

@@ -161,6 +161,11 @@ fn stay_with_a_dropped_collection_across_a_recreation_and_a_restore() {
 async fn refuse_a_savepoint_after_a_forced_recovery() {
     let mut cluster = TestCluster::start(3);
     let savepoint = save_table(&cluster, "1h");
+    let dropped = ["acme/dropped-1", "acme/dropped-2"];
+    cluster.run(&[&["collection", "create"][..], &dropped].concat());
+    let arguments = [&["savepoint", "create", "dropped", "--ttl", "1h"][..], &dropped].concat();
+    let dropped_since = cluster.run(&arguments)[0]["since"].to_string();
+    cluster.run(&[&["collection", "drop"][..], &dropped].concat());
     let list_applied = |index| {
         let replicas = cluster.get_node_status(index).unwrap().replicas;
         Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
@@ -181,7 +186,10 @@ async fn refuse_a_savepoint_after_a_forced_recovery() {
         (0..3).all(|index| cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
     });
     cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
-    cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
+    for (selection, name) in [dropped[0], "--all"].into_iter().zip(dropped) {
+        cluster.run(&["recover", "accept", selection, "--accept-risk"]);
+        cluster.run(&["read", name, "--at", &dropped_since]);
+    }
 
     let listed = cluster.run(&["savepoint", "list"]).remove(0);
     assert_eq!((&listed["since"], &listed["is_outdated"]), (&savepoint["since"], &true.into()));
@@ -227,6 +235,32 @@ async fn advance_only_to_a_time_that_a_source_cannot_skip() {
     successor.read(&[ReadTarget::all(&savepoint.collections[0])], build_time(5)).await.unwrap();
     let advanced = successor.advance_savepoint(NAME, ReadTime::Freshest, None).await.unwrap();
     assert_eq!(advanced.since, Timestamp(29));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_offsets_that_the_savepoint_does_not_keep_readable() {
+    let cluster = TestCluster::start(1);
+    let client = connect(&cluster).await;
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let sources = client.create_collections(&[CollectionSpec::source("acme/log")]).await.unwrap();
+    client.create_savepoint(NAME, &sources, ReadTime::Freshest, TIMEOUT * 10).await.unwrap();
+    wait_until("the release of the creation's hold", || {
+        cluster.run(&["hold", "list"]).iter().all(|line| line.get("savepoint").is_some())
+    });
+    let writer = lease.open_writer(&sources[0]).await.unwrap();
+    let mut append = writer.begin_append();
+    append.set_readable_from(Timestamp(7));
+    append.compare_and_append(Timestamp::MIN, Timestamp(10)).await.unwrap();
+    let error = client.get_savepoint(NAME).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Compacted && error.message.contains("gap_end=7"), "{error}");
+    let advance_to = |offset| client.advance_savepoint(NAME, ReadTime::At(Timestamp(offset)), None);
+    advance_to(7).await.unwrap();
+
+    // Offset 8 could be that of a successor.
+    cluster.run(&["collection", "drop", "acme/log"]);
+    assert_eq!(advance_to(8).await.unwrap_err().kind, ErrorKind::NotFound);
+    advance_to(7).await.unwrap();
+    assert_eq!(client.get_savepoint(NAME).await.unwrap().since, Timestamp(7));
 }
 
 #[test]

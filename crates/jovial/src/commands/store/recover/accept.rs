@@ -7,6 +7,7 @@ use clap::Args;
 use jovial_client::{Client, Collection};
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::LossUpdate;
+use jovial_proto::control::CollectionEntry;
 use jovial_types::{Error, ErrorKind};
 use serde_json::json;
 
@@ -36,13 +37,21 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
     let AcceptArgs { mut names, all, accept_risk } = arguments;
     let client = Client::connect(options.client_config()?).await?;
     let topology = client.get_topology().await?;
+    let mut dropped = list_saved_dropped_collections(&client).await?;
+    dropped.retain(|entry| all || names.iter().any(|name| **name == *entry.name));
     let partitions = if all {
         topology.partitions().iter().map(|placement| placement.group).collect()
     } else {
-        let collections = client.resolve_collections(&names).await?;
+        let (saved_names, other_names): (Vec<_>, Vec<_>) =
+            names.iter().partition(|name| dropped.iter().any(|entry| *entry.name == ***name));
+        let mut collections = client.resolve_collections(&other_names).await?;
+        for name in saved_names {
+            collections.push(client.resolve_held_collection(name, None).await?);
+        }
         let ids = Vec::from_iter(collections.iter().map(Collection::id));
         let entries = client.get_catalog_entries(&ids).await?;
-        entries.iter().flatten().map(|entry| entry.partition).collect()
+        let entries = entries.iter().flatten().chain(&dropped);
+        entries.map(|entry| entry.partition).collect()
     };
     if !accept_risk {
         bail!(Error::invalid(
@@ -67,7 +76,9 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
     }
     if all {
         let refused = check.list_refused(check.list_intervals().await?).await?;
-        names = Vec::from_iter(BTreeSet::from_iter(refused.into_iter().map(|it| it.name)));
+        let refused_names = refused.into_iter().map(|it| it.name);
+        let dropped_names = dropped.iter().map(|entry| entry.name.to_string());
+        names = Vec::from_iter(BTreeSet::from_iter(refused_names.chain(dropped_names)));
     }
     if names.is_empty() {
         options.output().print(&json!({"tables": []}), "No collection is refused.")?;
@@ -83,4 +94,14 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
         }
     }
     Ok(())
+}
+
+/// Lists the dropped collections that savepoints keep. A partition refuses them like live ones, but
+/// does not name them.
+async fn list_saved_dropped_collections(client: &Client) -> Result<Vec<CollectionEntry>> {
+    let savepoints = client.list_savepoints("").await?;
+    let collections = savepoints.iter().flat_map(|savepoint| &savepoint.collections);
+    let ids = Vec::from_iter(BTreeSet::from_iter(collections.map(Collection::id)));
+    let entries = client.get_catalog_entries(&ids).await?;
+    Ok(entries.into_iter().flatten().filter(|entry| entry.is_dropped).collect())
 }
