@@ -39,8 +39,12 @@ there would turn a refusal into lost writes.
 
 `jovial recover quorum` does not rebuild the partition while the damaged replica keeps winning elections. It does after that node is wiped.
 
-**Tests.** `converge_after_a_sole_damaged_copy_is_readable_again` has the five seeds.
+**Tests.** `converge_after_a_sole_damaged_copy_is_readable_again` has the five seeds. Flow control changed their timing, and
+none reached the case any more, so the test also runs seeds with only damage, wipes and isolation until five have reached it. 31 of 497 such seeds do.
 `repair_damaged_row_beside_lagging_and_wiped_replicas` is expected to fail. `repair_damaged_row_beside_lagging_replica` and
 `repair_damaged_row_beside_wiped_replica` omit one fault each, and pass.
 
 **Cost.** None. The product is unchanged.
+
+**Not diagnosed.** With pauses, stalled syncs or cut links in place of isolation, 5 of 1,625 such seeds end without progress. Each has a wiped replica,
+a lagging one and a third that cannot keep the leadership, as above, but the simulator restored no copy that helped. No safety check fails.

@@ -189,13 +189,24 @@ fn keep_replicas_identical() {
 /// See `journal/bugs/only-current-replica-is-damaged.md`.
 #[test]
 fn converge_after_a_sole_damaged_copy_is_readable_again() {
-    let summaries = [7016877, 7019603, 7043798, 7067213, 7097633].map(|seed| {
+    for seed in [7016877, 7019603, 7043798, 7067213, 7097633] {
         println!("seed={seed}");
-        run_seed(seed, Selection { profile: None, fault: None })
-    });
-    if jovial_sim::IS_REPLAYABLE {
-        assert_covered(&summaries, "restored sole damaged copies");
+        run_seed(seed, Selection { profile: None, fault: None });
     }
+    // Any change of timing alters what a seed does. About 6% of these have a sole damaged copy.
+    let selection = Selection { profile: Some(Profile::Replica), fault: None };
+    let summaries = (0..300).map(|seed| {
+        println!("seed={seed}, with a modified scenario");
+        run_modified_seed(seed, selection, |scenario| {
+            scenario.faults = vec![Fault::CorruptData, Fault::WipeDisk, Fault::Isolate];
+            (scenario.node_count, scenario.log_memory_bytes) = (3, 4 << 10);
+            scenario.fault_interval = Duration::from_millis(100);
+            scenario.operation_interval = Duration::from_millis(10);
+            (scenario.has_overlapping_disk_loss, scenario.has_membership_changes) = (false, false);
+        })
+    });
+    let covered = summaries.filter(|it| it.counts.contains_key("restored sole damaged copies"));
+    assert_eq!(covered.take(5).count(), 5, "too few seeds had a sole damaged copy");
 }
 
 #[test]
