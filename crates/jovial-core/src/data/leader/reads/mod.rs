@@ -148,12 +148,20 @@ impl<'a> Window<'a> {
     fn check_history(
         &self,
         context: &Context<'_>,
+        closed: Timestamp,
         query: &Query,
         last: Timestamp,
     ) -> Result<(), Error> {
         let first = query.updates_after.unwrap_or(last);
         for ((id, state), target) in self.targets.iter().zip(&query.targets) {
-            check_history_version(context, *id, state, target.history_version, (first, last))?;
+            check_history_version(
+                context,
+                closed,
+                *id,
+                state,
+                target.history_version,
+                (first, last),
+            )?;
             if !(query.options.can_read_gaps && state.since <= first) {
                 state.check_history(*id, first, last)?;
             }
@@ -169,14 +177,16 @@ impl<'a> Window<'a> {
 /// vouches for the times `first..=last`: no other history of the name has answered or will answer there.
 fn check_history_version(
     context: &Context<'_>,
+    closed: Timestamp,
     id: CollectionId,
     state: &Collection,
     version: Option<u64>,
     (first, last): (Timestamp, Timestamp),
 ) -> Result<(), Error> {
+    // After a restart, `current_timestamp` is far too low until the timeline has answered.
+    let present = context.current_timestamp.max(closed);
     // A read of a time that the source has not reached waits, since its writer may follow the timeline.
-    let is_ahead =
-        last > context.current_timestamp + MAX_UNVERSIONED_LEAD && last < state.source_upper;
+    let is_ahead = last > present + MAX_UNVERSIONED_LEAD && last < state.source_upper;
     let message = match version {
         Some(version) if version == state.get_history_version(context.cluster_id, id) => {
             return Ok(());
@@ -233,7 +243,9 @@ impl WaitingRead {
             return Err(build_dropped_rejection(id));
         }
         window.check_reachable(&self.query, timestamp)?;
-        window.check_history(context, &self.query, timestamp).map_err(Rejection::Failed)?;
+        window
+            .check_history(context, partition.closed(), &self.query, timestamp)
+            .map_err(Rejection::Failed)?;
         for (id, _) in &window.targets {
             partition.check_acceptance(*id).map_err(Rejection::Failed)?;
         }
@@ -487,5 +499,40 @@ impl Reads {
             .chain(self.parked.into_values())
             .map(|read| read.caller)
             .chain(writers.map(|writer| writer.caller))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::outbox::Outbox;
+
+    #[test]
+    fn require_no_history_version_for_past_time_before_timeline_is_known() {
+        let closed = Timestamp(1_800_000_000_000_000);
+        let mut source = Collection::new(CollectionKind::Source, Duration::ZERO, closed);
+        source.source_upper = Timestamp::MAX;
+        let context = Context {
+            cluster_id: 1,
+            now: Monotonic::ZERO,
+            current_timestamp: Timestamp(1),
+            published: Timestamp::MIN,
+            is_distant: false,
+            cluster_version: jovial_types::ClusterVersion::LATEST,
+            outbox: &mut Outbox::default(),
+            outputs: &mut Vec::new(),
+        };
+        let ahead = closed + 2 * MAX_UNVERSIONED_LEAD;
+        for (time, expected) in [(closed, Ok(())), (ahead, Err(ErrorKind::Compacted))] {
+            let result = check_history_version(
+                &context,
+                closed,
+                CollectionId(1),
+                &source,
+                None,
+                (time, time),
+            );
+            assert_eq!(result.map_err(|error| error.kind), expected, "time={time}");
+        }
     }
 }
