@@ -46,7 +46,22 @@ Earlier runs of 15 s, at different times and loads, had a p99 of 411 and 121 ms 
 and 1,221 and 198 ms for 3.6 MB. On loopback they had 93 and 259 ms. With a round trip of 22 ms, a commit of 250 kB took 54 and 59 ms.
 
 A wiped node of five, with 30 MB in the cluster, was healthy again after 0.5 to 0.9 s before the change, and 0.6 to 1.0 s after it, in six runs each.
-In 16 seeds of the simulator's `low-bandwidth`, with large commits, the longest small commit took 2.6 s. One of 8 seeds of an earlier build took 4.6 s.
+With `--scenario freeze --peak 4000`, the stress test's worst p99 after a node resumed was 153 ms in 0.5.0 and 56 ms in the new build, in one run each.
+
+The simulator's `low-bandwidth` with large commits in the same partitions passed 16 seeds, and then failed in CI. 0.5.0 was never run with them.
+
+| The leader steps down if no quorum is free of congested appends, and | Seeds with a commit over 5 s | Longest, s |
+|---|---|---|
+| A quorum of followers has not been narrow | 9 of 48 | 12.4 |
+| One follower has not been narrow. Suspected links and data in flight count too | 2 of 48 | 9.5 |
+| Beside a congested follower, one with a round trip of 250 ms counts too | 5 of 96 | 7.0 |
+
+The last change has no proven gain in the rate. **This stays open,** as `commit_beside_large_commits_while_one_node_has_low_bandwidth`. In the traced seeds, a link lost
+its bandwidth with a whole window in flight, and the detours around it saturated the node's other links. The table of real processes precedes the last two rules.
+
+At first an unused window kept its size. Without large commits, 2 of 64 seeds then exceeded 5 s, both after a recovered link had drained its backlog quickly.
+An unused window now halves every 400 ms, and none of 96 seeds exceeds 4.1 s. 0.5.0 had none above 3 s in 300. An occasional large message between zones
+now needs several more round trips, which was not measured. All other figures here precede this change.
 
 ## What did not improve
 
@@ -54,6 +69,6 @@ In 16 seeds of the simulator's `low-bandwidth`, with large commits, the longest 
 - **Large commits beside a node with narrow links are slower:** one took 9.6 s and one failed, where 0.5.0 took at most 1.3 s. Probably the client
   keeps that node as its gateway, since it now answers short requests promptly. That was not confirmed.
 - A link that loses its bandwidth suddenly has up to a whole window in flight. It counts as cut until that has arrived.
-- Where all links are narrow, a large commit costs one election, and is sent again.
+- Where all links are narrow, a large commit costs up to one election for each follower, and is sent again.
 
-Not measured: the return of a frozen node under load, the peak of small commits, and the CPU time of a short message.
+Not measured: the return of a frozen node near the peak load, the peak of small commits, and the CPU time of a short message.

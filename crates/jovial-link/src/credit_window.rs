@@ -22,8 +22,10 @@ const MIN_MARKED_BYTES: u64 = MIN_WINDOW_BYTES as u64 / 2;
 const TARGET_DELAY: Duration = Duration::from_millis(2);
 /// Bounds what a link's own queue can add to the estimate of its round trip.
 const MAX_BASE_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The window falls by at most half in this time plus a round trip, and only while the link is loaded.
+/// The window falls by at most half in this time plus a round trip, while the link is loaded.
 const SHRINK_INTERVAL: Duration = Duration::from_millis(100);
+/// The same while it is not. An unused window may no longer match the link's bandwidth.
+const IDLE_SHRINK_INTERVAL: Duration = Duration::from_millis(400);
 /// A marker that takes this much longer than usual shows that the link has lost its bandwidth.
 const COLLAPSE_DELAY: Duration = Duration::from_millis(200);
 
@@ -107,6 +109,12 @@ impl CreditWindow {
         self.sent.total() - self.acknowledged.total() >= MIN_MARKED_BYTES
     }
 
+    /// Returns whether more than short messages is in flight, and some of it since before `time`.
+    pub fn is_blocked_since(&self, time: Duration) -> bool {
+        self.sent.queued_bytes - self.acknowledged.queued_bytes > MAX_SMALL_MESSAGE_BYTES as u64
+            && self.markers.front().is_some_and(|marker| marker.sent_at < time)
+    }
+
     /// Returns a marker to send now and to acknowledge at once, if the credit would otherwise run out.
     pub fn take_urgent_marker(&mut self, now: Duration) -> Option<u64> {
         let marked = self.markers.back().map_or(self.acknowledged, |marker| marker.position);
@@ -150,9 +158,10 @@ impl CreditWindow {
         let delivered_bytes = (marker - self.deliveries[0].1) as usize;
         self.peak_bytes = self.peak_bytes.max(delivered_bytes);
         self.window_bytes = self.window_bytes.max(2 * delivered_bytes);
+        let shrink_interval = if is_urgent { SHRINK_INTERVAL } else { IDLE_SHRINK_INTERVAL };
         if now >= sent_at + interval + COLLAPSE_DELAY {
             (self.window_bytes, self.peak_bytes) = (2 * delivered_bytes, delivered_bytes);
-        } else if is_urgent && now >= self.shrunk_at + SHRINK_INTERVAL + interval {
+        } else if now >= self.shrunk_at + shrink_interval + interval {
             let peak_bytes = std::mem::replace(&mut self.peak_bytes, delivered_bytes);
             self.window_bytes = (self.window_bytes / 2).max(2 * peak_bytes);
             self.shrunk_at = now;

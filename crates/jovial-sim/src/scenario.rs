@@ -71,6 +71,8 @@ pub struct Scenario {
     pub has_busy_session: bool,
     pub has_late_release: bool,
     pub has_quotas: bool,
+    /// A client commits 300 kB at a time, in the others' partitions. No seed selects it.
+    pub has_large_commits: bool,
     /// Multiplies the CPU costs of the nodes. At 0, work takes no time.
     pub cpu_cost_factor: u32,
     /// Of each direction between two data planes. `None` is unlimited.
@@ -175,6 +177,7 @@ impl Scenario {
             link_bytes_per_sec: choose(resources, &[None, Some(100_000), Some(2_000_000)])
                 .filter(|_| has_limits),
             burst_multiplier: 5.0,
+            has_large_commits: false,
             profile,
             node_count: choose(
                 random,

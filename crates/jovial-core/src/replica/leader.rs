@@ -51,7 +51,7 @@ pub struct Leader {
     rising_ticks: u32,
     /// How much longer the preferred leader must not be slower before it gets the leadership back.
     pub return_delay_ticks: u32,
-    /// This node's links are narrow, and no quorum of followers was free of that.
+    /// This node's links are narrow, and it was elected despite that, or no follower was free of it.
     are_all_links_narrow: bool,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
@@ -230,23 +230,27 @@ impl Leader {
         }
     }
 
-    /// Is called once in each tick. Returns whether commits wait for congested links, and a quorum of
-    /// followers may have wider ones. Only leading shows that, so where all are narrow, one more tries.
+    /// Is called once in each tick. Returns whether commits wait for congested links, and a follower
+    /// may have wider ones. Only leading shows that, so where all are narrow, each node tries once.
     fn review_bandwidth(&mut self, core: &RaftCore, node_state: &mut NodeState) -> bool {
-        self.are_all_links_narrow &= node_state.has_narrow_links(core.node);
-        if self.followers.values().all(|progress| progress.congested_ticks == 0)
-            || self.has_quorum(core, |_, progress| progress.congested_ticks == 0)
-        {
+        self.are_all_links_narrow = node_state.has_narrow_links(core.node)
+            && (self.are_all_links_narrow || self.age_ticks == 1);
+        let is_congested =
+            |(node, it): (&NodeId, &Progress)| it.congested_ticks > 0 && node_state.is_heard(*node);
+        // The detours around a blocked link can saturate another, without filling its queue.
+        let is_prompt = |node, progress: &Progress| {
+            progress.is_active()
+                && progress.congested_ticks == 0
+                && node_state.get_round_trip(node) < Some(SLOW_LEADER_MARGIN)
+        };
+        if !self.followers.iter().any(is_congested) || self.has_quorum(core, is_prompt) {
             return false;
         }
         node_state.record_narrow_links();
-        let may_be_wider = |node, progress: Option<&Progress>| {
-            progress.is_some_and(Progress::is_active)
-                && node_state.is_peer_healthy(node)
-                && !node_state.has_narrow_links(node)
+        let may_be_wider = |node: &NodeId| {
+            node_state.is_peer_healthy(*node) && !node_state.has_narrow_links(*node)
         };
-        self.are_all_links_narrow |=
-            !core.get_quorum().is_reached(self.list_supporters(core, may_be_wider));
+        self.are_all_links_narrow |= !core.membership.voters.iter().any(may_be_wider);
         !self.are_all_links_narrow
     }
 

@@ -149,6 +149,11 @@ impl NodeState {
         self.peers.get(&node).is_none_or(Peer::is_reachable)
     }
 
+    /// Returns whether the messages of `node` arrive, even if it does not hear this node.
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| !peer.is_silent)
+    }
+
     pub fn is_peer_healthy(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_healthy && peer.is_reachable())
     }

@@ -219,6 +219,7 @@ impl Raft {
         let get_order = |node: NodeId| {
             let is_suspect = self.last_leader == Some(node)
                 || !node_state.is_reachable(node)
+                || node_state.has_narrow_links(node)
                 || self.is_distant(node, node_state);
             // The rotation spreads the leaderships of a failed node over the others.
             let rotation =

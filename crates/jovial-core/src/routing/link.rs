@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
 
 use super::TRANSFER_TIMEOUT;
@@ -58,6 +59,7 @@ impl Link {
     pub fn review_queue(
         &mut self,
         now: Duration,
+        topology: &Topology,
         is_leader: impl Fn(GroupId) -> bool,
     ) -> Vec<GroupId> {
         self.reassembly.expire_messages(now);
@@ -70,14 +72,18 @@ impl Link {
                 now < queued_at + TRANSFER_TIMEOUT
             }
         });
-        let mut groups = Vec::new();
-        if !self.monitor.is_suspected() {
-            for channel in self.queue.iter_delayed_channels(now.saturating_sub(CONGESTION_DELAY)) {
+        let (since, mut groups) = (now.saturating_sub(CONGESTION_DELAY), Vec::new());
+        for channel in self.queue.iter_delayed_channels(since) {
+            if !self.monitor.is_suspected() {
                 self.congested_at = Some(now);
-                if let Channel::Appends(group) = channel {
-                    groups.push(group);
-                }
             }
+            if let Channel::Appends(group) = channel {
+                groups.push(group);
+            }
+        }
+        // A link that has just lost its bandwidth has its backlog in the network.
+        if self.queue.is_blocked_since(since) {
+            groups.extend(topology.groups.iter().map(|it| it.group).filter(|it| is_leader(*it)));
         }
         groups
     }

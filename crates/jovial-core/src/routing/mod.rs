@@ -311,7 +311,8 @@ impl Routes {
             {
                 link.monitor.begin_ping(now);
                 pings.push(*node);
-                let groups = link.review_queue(now, |group| get_leader(group) == Some(self.node));
+                let groups =
+                    link.review_queue(now, topology, |group| get_leader(group) == Some(self.node));
                 self.congested_appends.extend(groups.into_iter().map(|group| (group, *node)));
                 link.queue.send_periodic_marker(now, &mut self.outgoing);
             }

@@ -150,6 +150,11 @@ impl SendQueue {
         }
     }
 
+    /// Returns whether every message waits behind data that has been in flight since before `time`.
+    pub fn is_blocked_since(&self, time: Duration) -> bool {
+        self.window.is_blocked_since(time)
+    }
+
     /// Iterates over the channels in which a request has waited since before `time`.
     pub fn iter_delayed_channels(&self, time: Duration) -> impl Iterator<Item = Channel> {
         let first_items = self.queue.iter_first_items();

@@ -306,7 +306,7 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
             }
         }
     }
-    if scenario.faults[..] == [Fault::LowBandwidth] {
+    if scenario.has_large_commits {
         tasks.push(start_session("bulk").await.spawn_for_fault_phase(bulk::run_bulk_writer));
     }
     let (longest_waits, _) = futures::join!(join_all(measurements), join_all(tasks));

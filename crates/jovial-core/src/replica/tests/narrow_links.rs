@@ -137,8 +137,8 @@ fn replace_leader_only_if_its_links_to_every_quorum_are_narrow() {
 }
 
 #[test]
-fn change_leader_once_if_all_links_are_narrow() {
+fn let_each_node_lead_once_if_all_links_are_narrow() {
     let mut network = Network::start(&[1, 2, 3], |_, _| 100_000);
     assert!(network.run_writers(70_000, 1, 300_000) >= 20);
-    assert_eq!(network.count_elections(), 1);
+    assert_eq!(network.count_elections(), 2);
 }
