@@ -60,6 +60,26 @@ One earlier run of the first version, at a load average of 125, was overloaded b
 The deadline, the client's window and the gateway's queue were built together, so their own gains are not known. The ablation that preceded
 them, a fixed window of 24 calls, restored 58% of the peak.
 
+### On an otherwise idle machine
+
+The stress test ran three times on each commit, alternately, with TLS and three nodes on one of 32 AMD EPYC vCPUs. Its three scenarios ran at the
+same time, on separate CPUs and one disk. Each run calibrated its own peak: 12,800 to 17,900 table writes a second at `c721856` (0.5.0), and 16,800 to 18,500
+at `00127f0`. A run passes if its lowest goodput is at least 0.80 of the expected one, and its p99 recovers in time. None had a violation or a false expiry.
+
+| Scenario | 0.5.0: lowest goodput; recovery, s | With credits | Allowed recovery, s | Passes |
+|---|---|---|---|---|
+| Burst of 5 times | 0.28, 0.07, 0.04; never | 0.70, 0.79, 0.77; 31, 55, 47 | 53 | 0 and 0 of 3 |
+| One node frozen | 1.01, 1.00, 1.01; 4, never, never | 1.01, 1.00, 1.00; 3, never, 4 | 3 | 0 and 1 of 3 |
+| All nodes restart | 0.43, 0.25, 0.02; 4, 4, never | 0.77, 0.13, 0.89; 2, never, 1 | 3 | 0 and 1 of 3 |
+
+"Never" is not within 59 s of the burst, or 9 s of the other triggers. The first run with credits had a high p99 before its triggers, which favours its recovery times.
+The collapse after a burst is gone, and its failed calls fell from 277,000 to 565,000 to 22,000 to 36,000. But **the target is missed,** and the other two
+scenarios show no gain beyond the spread. The passes in the table above came from lower peaks on a loaded machine.
+
+`brief.toml` with TLS shows no cost at normal load. In three alternated runs of `c721856` and `5703569`, which precedes the last changes of grants and links,
+the visible p50 / p99 was 5.3 / 32.3, 3.6 / 9.5 and 3.9 / 9.8 ms against 3.7 / 11.2, 3.9 / 9.4 and 3.8 / 8.8, on 6.7 to 7.0 store cores in both.
+The host withheld CPU in the first run of each.
+
 ## Write rates
 
 A write was charged when it was admitted, and refunded if its answer showed no effect. An unknown outcome had to stay charged, resends had to be
