@@ -82,6 +82,7 @@ fn describe_unexpected(address: &str, response: &dyn std::fmt::Debug) -> Error {
 
 /// Makes the blank nodes at `addresses` a new cluster, and returns its id.
 ///
+/// Its timestamps start above `floors`, and above any earlier cluster's that the nodes know of.
 /// Changes nothing unless every node is blank and answers. After that, one initialized node is
 /// enough, because the others learn of the cluster from their seeds.
 pub async fn initialize_cluster(
@@ -93,12 +94,16 @@ pub async fn initialize_cluster(
     let cluster_id = rand::random::<u64>() >> 11;
     let answers = try_join_all(addresses.iter().map(async |address| {
         match client.call(address, AdminRequest::PrepareInitialize { cluster_id }).await? {
-            AdminResponse::Prepared(node, version) => Ok((node, version)),
+            AdminResponse::Prepared { node, version, timestamp_bound } => {
+                Ok((node, version, timestamp_bound))
+            }
             other => Err(describe_unexpected(address, &other)),
         }
     }))
     .await?;
-    let (nodes, versions): (_, Vec<_>) = answers.into_iter().unzip();
+    let (nodes, versions, bounds): (_, Vec<_>, Vec<_>) = answers.into_iter().collect();
+    let timestamp = bounds.into_iter().flatten().fold(floors.timestamp, Ord::max);
+    let floors = Floors { timestamp, ..floors };
     let cluster_version = versions.into_iter().fold(ClusterVersion::LATEST, Ord::min);
     let secret = ClusterSecret(rand::random());
     let request =

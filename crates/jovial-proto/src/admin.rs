@@ -50,8 +50,13 @@ pub enum AdminResponse {
     Pong,
     Done,
     Groups(Vec<GroupId>),
-    /// With the highest cluster version that the node supports.
-    Prepared(NodeAddress, ClusterVersion),
+    Prepared {
+        node: NodeAddress,
+        /// The highest cluster version that the node supports.
+        version: ClusterVersion,
+        /// Bounds an earlier cluster's timeline at this address, if that is ahead of the node's clock.
+        timestamp_bound: Option<Timestamp>,
+    },
     NodeStatus(Box<NodeStatus>),
     InstanceId(u64),
     Processes(Vec<ConnectedProcess>),

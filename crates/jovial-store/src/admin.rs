@@ -48,7 +48,12 @@ pub async fn handle_admin_request(
                 )));
             }
             node.initializer.prepare(&own, cluster_id)?;
-            Ok(AdminResponse::Prepared(own, jovial_types::ClusterVersion::LATEST))
+            let bound = node.timestamp_marker.get_bound();
+            Ok(AdminResponse::Prepared {
+                node: own,
+                version: jovial_types::ClusterVersion::LATEST,
+                timestamp_bound: (bound > node.clock.read().wall).then_some(bound),
+            })
         }
         AdminRequest::Initialize(bootstrap) => {
             node.initializer.initialize(&own, bootstrap).map(|()| AdminResponse::Done)

@@ -41,6 +41,7 @@ mod reads;
 mod responder;
 mod snapshot;
 mod storage_queue;
+mod timestamp_marker;
 mod write_pressure;
 mod writes;
 

@@ -31,6 +31,7 @@ use crate::plane::{PlaneDriver, PlaneMailboxes};
 use crate::reads::ReadPool;
 use crate::responder::{ClientHandle, flush_clients};
 use crate::snapshot::SnapshotSender;
+use crate::timestamp_marker::TimestampMarker;
 
 /// The longest that a stopping node waits for others to take its leaderships.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +43,7 @@ pub struct Member {
     pub dialer: Arc<Dialer>,
     pub planes: PlaneMailboxes,
     pub engine: Arc<Engine>,
+    pub timestamp_marker: Arc<TimestampMarker>,
     pub gate: RequestFilter,
     pub reads: ReadPool,
     pub snapshots: Arc<SnapshotSender>,
@@ -152,6 +154,7 @@ impl Member {
             dialer,
             planes,
             engine,
+            timestamp_marker: node.timestamp_marker.clone(),
             gate,
             reads: ReadPool::start()?,
             snapshots: Arc::new(snapshots),

@@ -21,6 +21,7 @@ use crate::directory::DataDirectory;
 use crate::join::{self, Initializer};
 use crate::member::Member;
 use crate::plane::PlaneMailboxes;
+use crate::timestamp_marker::TimestampMarker;
 use crate::{StoreConfig, listener};
 
 /// The timeout of a request to a seed.
@@ -30,6 +31,7 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Node {
     pub config: StoreConfig,
     pub directory: DataDirectory,
+    pub timestamp_marker: Arc<TimestampMarker>,
     /// Has the node's credential and address map.
     pub seed_client: AdminClient,
     pub instance_id: u64,
@@ -129,12 +131,15 @@ pub async fn run_store(
         is_tls_enabled = security.directory().is_some(),
         "listening"
     );
+    let timestamp_marker =
+        TimestampMarker::open(&config.marker_dir, &config.get_node_address().address)?;
     let node = Arc::new(Node {
         runtimes: Runtimes::start(&config)?,
         planes: PlaneMailboxes::default(),
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,
         directory,
+        timestamp_marker: Arc::new(timestamp_marker),
         seed_client: AdminClient::new(security, address_map, SEED_TIMEOUT),
         instance_id: rand::random(),
         clock: Clock::start(),

@@ -38,6 +38,9 @@ pub trait HostedPlane: Plane + Send + 'static {
 
     /// Passes the driver's measurements to the plane, before each batch.
     fn prepare_batch(&mut self, member: &Member);
+
+    /// Runs after each batch, before its outputs leave the process.
+    fn finish_batch(&self, _member: &Member) {}
 }
 
 impl HostedPlane for ControlPlane {
@@ -56,6 +59,13 @@ impl HostedPlane for DataPlane {
         let is_disk_nearly_full = pressure == Some(WritePressure::DiskNearlyFull);
         self.set_storage_refusal(pressure.map(describe_pressure), is_disk_nearly_full);
         self.replicas_mut().set_disk_level(member.engine.get_disk_level());
+    }
+
+    fn finish_batch(&self, member: &Member) {
+        if let Some((value, _)) = self.link().timeline().describe_replica() {
+            let result = member.timestamp_marker.record_value(value);
+            result.expect("the timestamp marker is allocated, so overwriting it succeeds");
+        }
     }
 }
 
@@ -149,6 +159,7 @@ impl PlaneDriver {
                 self.handle_event(now, event, &mut plane, &mut outputs);
             }
             let deadline = plane.poll(now, &mut outputs);
+            plane.finish_batch(&self.member);
             outputs.drain(..).for_each(|output| self.execute_output(now.monotonic, output));
             let deadline = deadline.min(self.flush(now.monotonic));
 

@@ -41,7 +41,7 @@ fn finish_an_init_that_reached_only_a_node_without_a_control_replica() {
             (cluster.admin(), Bootstrap { cluster_id: 7, ..Bootstrap::default() });
         for address in cluster.addresses() {
             match admin.call(address, AdminRequest::PrepareInitialize { cluster_id: 7 }).await {
-                Ok(AdminResponse::Prepared(node, _)) => bootstrap.nodes.push(node),
+                Ok(AdminResponse::Prepared { node, .. }) => bootstrap.nodes.push(node),
                 other => panic!("{other:?}"),
             }
         }
