@@ -98,12 +98,19 @@ pub struct AttemptState {
     unresolved_send_count: u32,
     /// Why the leader put the attempt off, until something else happens to a send.
     last_cause: Option<Error>,
+    was_rejected: bool,
 }
 
 impl AttemptState {
     /// Starts an attempt that retries `overloaded` until `overload_budget` has elapsed.
     pub fn new(effect: Effect, overload_budget: Duration) -> Self {
-        Self { effect, overload_budget, unresolved_send_count: 0, last_cause: None }
+        Self {
+            effect,
+            overload_budget,
+            unresolved_send_count: 0,
+            last_cause: None,
+            was_rejected: false,
+        }
     }
 
     /// Records a send. It counts as unanswered until its rejection is handled.
@@ -123,10 +130,17 @@ impl AttemptState {
 
     /// Handles the rejection of one send, at most once per send, `elapsed` after the attempt began.
     pub fn handle_rejection(&mut self, rejection: Rejection, elapsed: Duration) -> Step {
-        self.last_cause = None;
         if rejection != Rejection::Unknown {
             self.unresolved_send_count = self.unresolved_send_count.saturating_sub(1);
         }
+        // A resend just before the deadline expires even on an idle node. The cause of the timeout
+        // is that of the earlier rejections.
+        if std::mem::replace(&mut self.was_rejected, true)
+            && rejection == Rejection::create_expired()
+        {
+            return Step::Fail(self.get_timeout_error("no leader accepted the request"));
+        }
+        self.last_cause = None;
         match rejection {
             Rejection::NotLeader { group, leader } => Step::Redirect { group, leader },
             Rejection::Unknown => Step::Resend { min_delay: Duration::ZERO },
@@ -261,6 +275,18 @@ mod tests {
     }
 
     #[test]
+    fn report_the_earlier_cause_when_a_resend_expires() {
+        let mut attempt = start_attempt(Effect::Query, 2);
+        attempt.handle_rejection(Rejection::NotReady { reason: "refused".into() }, BUDGET);
+        let step = attempt.handle_rejection(Rejection::create_expired(), BUDGET);
+        assert_eq!(step, Step::Fail(Error::new(ErrorKind::Unavailable, "timed out: refused")));
+
+        let step =
+            start_attempt(Effect::Query, 1).handle_rejection(Rejection::create_expired(), BUDGET);
+        assert_eq!(get_failure_kind(step), ErrorKind::Overloaded);
+    }
+
+    #[test]
     fn report_query_timeout_as_unavailable() {
         let error = start_attempt(Effect::Query, 2).get_timeout_error("no answer");
         assert_eq!(error.kind, ErrorKind::Unavailable);
@@ -278,6 +304,7 @@ mod tests {
                 Some(Rejection::Failed(Error::invalid("malformed"))),
                 Some(Rejection::Forgotten),
                 Some(build_overload()),
+                Some(Rejection::create_expired()),
             ]), 0..8),
         ) {
             let mut attempt = start_attempt(Effect::Sequenced, 0);

@@ -22,6 +22,14 @@ pub enum Rejection {
     Forgotten,
 }
 
+impl Rejection {
+    /// Returns the answer to a send whose deadline has passed.
+    pub fn create_expired() -> Self {
+        let retry_after = std::time::Duration::from_millis(50);
+        Self::Failed(Error::overloaded("the request's deadline passed in a queue", retry_after))
+    }
+}
+
 /// Why an attempt was refused. Queries are refused with `Moved` only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {

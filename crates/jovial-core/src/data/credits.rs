@@ -16,11 +16,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A data thread that is this busy explains a saturated leader.
 const SATURATED_BUSY_PERCENT: u8 = 80;
 
-/// Returns the answer to a request whose client has stopped waiting.
-pub(super) fn build_deadline_rejection() -> Rejection {
-    Rejection::Failed(Error::overloaded("the request's deadline passed in a queue", RETRY_AFTER))
-}
-
 impl DataPlane {
     /// Routes a request of one of this node's clients, as soon as it has credits.
     pub(super) fn submit_request(
@@ -30,7 +25,7 @@ impl DataPlane {
         request: DataRequest,
     ) -> Result<(), Rejection> {
         if now.monotonic >= deadline {
-            return Err(build_deadline_rejection());
+            return Err(Rejection::create_expired());
         }
         let request = match self.build_ticket(caller, &request, deadline) {
             Some(ticket) => self.queue.submit_request(now.monotonic, (caller, request), ticket),

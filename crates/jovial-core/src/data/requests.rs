@@ -7,7 +7,6 @@ use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation};
 use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, ErrorKind, GroupId, NodeId, Timestamp};
 
-use super::credits::build_deadline_rejection;
 use super::floor_queue::Waiter;
 use super::forwarding::has_large_reply;
 use super::leader::{DescriptionQuery, Leader, Responder, StateLimits};
@@ -338,7 +337,7 @@ impl DataPlane {
     pub(super) fn dispatch_waiter(&mut self, now: Now, waiter: Waiter, floor: Timestamp) {
         match waiter {
             Waiter::Request(caller, _) if self.admission.is_overdue(now.monotonic, caller) => {
-                self.outbox.reject(caller, build_deadline_rejection())
+                self.outbox.reject(caller, Rejection::create_expired())
             }
             Waiter::Request(caller, request) => {
                 trace_commit("witnessed", &request);
