@@ -52,9 +52,18 @@ drops it, and the source is replaced, and the time passes, a read there gets the
 present unless they have a version would end that too, but a writer that leads the present could then not read its own append, and a listen could not follow it.
 It was not built. A listen that resumes without a version on a source that this cluster has replaced is still refused, as in 0.5.0.
 
-A handle that has observed a source applies its version to every position, since a `Timestamp` does not say where it came from. So a stored offset that
-is given without its version, after a watch or a `Freshest` read of the successor through the same handle, is answered from the successor. The expected failure is
-`refuse_stored_offset_through_handle_that_has_watched_the_successor`. A position type that includes the version, as Python's does, would end that, and change every Rust call that takes a time.
+A handle that had observed a source first applied its version to every position, since a `Timestamp` does not say where it came from. So a stored
+offset, given after a watch or a `Freshest` read of the successor through the same handle, was answered from the successor.
+
+| Fix | Verdict |
+|---|---|
+| Vouch only for numbers that the handle has returned or passed through | Not exact: a successor passes through the stored offset too |
+| Vouch if the handle created or wrote the source | Not exact: a program that restarts creates the missing source, and then resumes |
+| A position type that includes the version, as Python's does | Exact, but it changes every Rust call that takes a time, and every program of 0.5.0 |
+| Vouch only where the name has had no other history | Chosen. It is what 0.5.0 required. The version that a handle has observed in a replacement still refuses a later history, but is never sent |
+
+The library's own callers that continue from a frontier they have just received (upserts, views, backups) say so with `attach_history_versions`.
+One case cannot be detected: a bare offset from one cluster, given to a handle that has observed a source of that name in an unrelated cluster from plain `init`.
 
 ## Wrong guesses
 

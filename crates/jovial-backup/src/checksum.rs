@@ -91,7 +91,7 @@ pub async fn compute_collection_checksum(
     Ok((scan.timestamp(), compute_scan_checksum(scan).await?))
 }
 
-/// Reads what a backup saves of `collection`, which includes counts beyond 64 bits.
+/// Reads what a backup saves of `collection` in its present history, with counts beyond 64 bits.
 pub(crate) async fn scan_stored_rows(
     client: &Client,
     collection: &Collection,
@@ -99,6 +99,8 @@ pub(crate) async fn scan_stored_rows(
     can_read_gaps: bool,
 ) -> Result<Scan> {
     let options = QueryOptions { can_split_counts: true, can_read_gaps, ..QueryOptions::default() };
+    let collections = std::slice::from_ref(collection);
+    let collection = &client.attach_history_versions(collections, timestamp).await?[0];
     client.scan_with(&[ReadTarget::all(collection)], ReadTime::At(timestamp), options).await
 }
 

@@ -138,8 +138,14 @@ impl Lease {
                         && Instant::now() < deadline => {}
                 result => {
                     let hold = result?;
-                    let positions = Vec::from_iter(collections.iter().map(|it| (it, timestamp)));
-                    Box::pin(self.client().check_positions(&positions)).await?;
+                    if let ReadTime::At(_) = time {
+                        let positions =
+                            Vec::from_iter(collections.iter().map(|it| (it, timestamp)));
+                        Box::pin(self.client().check_positions(&positions)).await?;
+                    } else {
+                        Box::pin(self.client().record_held_position(collections, timestamp))
+                            .await?;
+                    }
                     return Ok((timestamp, hold));
                 }
             }

@@ -90,7 +90,10 @@ impl KeyedUpdates {
         timestamp: Timestamp,
         rows: &mut RowBuffer,
     ) -> Result<()> {
-        let (source, client) = (handle.source(), rows.lease().client().clone());
+        let client = rows.lease().client().clone();
+        // The append fails unless `timestamp` precedes the upper of the writer's own history.
+        let sources = std::slice::from_ref(handle.source());
+        let source = &client.attach_history_versions(sources, timestamp).await?[0];
         // Later contents are the sum of all stored updates, those below a gap too.
         let options =
             QueryOptions { can_read_gaps: true, can_split_counts: true, ..QueryOptions::default() };

@@ -425,6 +425,7 @@ class Client:
             metadata=response.metadata,
             metadata_version=response.metadata_version,
             history_version=response.history_version,
+            is_replacement=response.is_replacement,
         )
 
     def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:

@@ -11,14 +11,13 @@ TIMELINE_START = 10**15
 
 
 class OffsetVersions:
-    """The first history version of each source that one client has created.
+    """The history version of each source that one client has created under an unused name.
 
-    A version is never replaced, so an offset has one answer for as long as the client lives. A
-    description supplies none, since the caller may have stored its offset in an earlier history.
+    A replacement supplies none, since the caller may have stored its offset in an earlier history.
     """
 
     def __init__(self) -> None:
-        # None until the first call that can return the contents of a created source.
+        # None until the first call that can return the source's contents, and 0 for a replacement.
         self._versions: dict[str, int | None] = {}
 
     def record_source(self, name: str, version: int | None = None) -> None:
@@ -39,7 +38,8 @@ class OffsetVersions:
             if self._versions[name] is None:
                 # A dropped source may still be readable under a hold.
                 with contextlib.suppress(NotFoundError):
-                    self.record_source(name, describe_collection(name).history_version)
+                    state = describe_collection(name)
+                    self.record_source(name, 0 if state.is_replacement else state.history_version)
             if version := self._versions[name]:
                 versions[name] = version
         if type(timestamp) is not int or timestamp > TIMELINE_START:

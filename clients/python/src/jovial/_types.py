@@ -150,6 +150,8 @@ class CollectionDescription(Collection):
     metadata: bytes
     metadata_version: int
     history_version: int = 0
+    is_replacement: bool = False
+    """The name had, or may have had, another history."""
 
 
 @dataclass(frozen=True)

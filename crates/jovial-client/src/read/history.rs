@@ -5,16 +5,16 @@
 //! *off the timeline*: offsets, times before its cluster, and times ahead of the present. Its
 //! partition serves those only to a request with the source's history version.
 //!
-//! A handle supplies that version only if the position can have come from the handle's own history.
-//! One that was only resolved or described stands for a name, and its caller may have stored the
-//! position earlier. A description includes the version, which the caller passes with its frontiers.
+//! A `Timestamp` does not say which history it came from, and its caller may have stored it earlier.
+//! So a handle supplies a version that its caller has not given only if it has observed the source,
+//! and the name has had no other history. Otherwise the observed version can only refuse a request.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::{MAX_UNVERSIONED_LEAD, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 
@@ -29,13 +29,16 @@ pub(crate) struct HandleHistory {
     /// this handle, or the handle is from its creation.
     is_observed: AtomicBool,
     /// Set by the caller, or by the first position off the timeline. Every later request at a given
-    /// position carries it, since that position may have become a past time.
+    /// position is checked against it, since that position may have become a past time.
     version: OnceLock<u64>,
+    /// Requests may carry `version`: the caller has given it, or it is the name's first history.
+    is_version_usable: AtomicBool,
 }
 
 impl Collection {
-    /// Returns the history version that reads, listens, holds and preconditions at a given
-    /// timestamp carry through this handle.
+    /// Returns the history version that the caller has given, or else that of the first offset or
+    /// future time that was used through this handle. Reads, listens, holds and preconditions at a
+    /// given timestamp fail in any other history.
     pub fn history_version(&self) -> Option<u64> {
         self.history()?.version.get().copied()
     }
@@ -48,6 +51,7 @@ impl Collection {
         self.with_history(has_history.then(|| HandleHistory {
             is_observed: AtomicBool::new(false),
             version: history_version.map_or_else(OnceLock::new, OnceLock::from),
+            is_version_usable: AtomicBool::new(history_version.is_some()),
         }))
     }
 
@@ -79,8 +83,31 @@ impl Collection {
         self.history().is_some_and(|history| history.is_observed.load(Ordering::Relaxed))
     }
 
+    fn has_usable_version(&self) -> bool {
+        self.history().is_some_and(|history| history.is_version_usable.load(Ordering::Acquire))
+    }
+
     fn is_unversioned_source(&self) -> bool {
         self.kind() == CollectionKind::Source && self.history_version().is_none()
+    }
+
+    /// Fails with `Compacted` if the handle has another version than `description`.
+    fn check_history_version(&self, description: &CollectionDescription) -> Result<()> {
+        match self.history().zip(self.history_version()) {
+            Some((_, version)) if version != description.history_version => {
+                return Err(build_replaced_error(self, version));
+            }
+            Some((history, _)) if !description.is_replacement => {
+                history.is_version_usable.store(true, Ordering::Release)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns a handle that has this one's version only if requests may carry it.
+    fn remove_unusable_version(&self) -> Self {
+        self.with_history_version(self.history_version().filter(|_| self.has_usable_version()))
     }
 }
 
@@ -147,15 +174,47 @@ impl Client {
         Ok(pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))).collect())
     }
 
-    /// Gives the current version to each observed handle whose position is off the timeline.
-    async fn bind_observed_handles(&self, positions: &[(&Collection, Timestamp)]) -> Result<()> {
-        let observed = positions.iter().filter(|(source, _)| source.is_observed()).copied();
-        let selected = self.select_off_timeline(observed.collect(), Duration::ZERO).await?;
+    /// Gives the current version to each handle that has none, and whose position is off the timeline.
+    async fn bind_handles(&self, positions: Vec<(&Collection, Timestamp)>) -> Result<()> {
+        let selected = self.select_off_timeline(positions, Duration::ZERO).await?;
         let sources = Vec::from_iter(selected.into_iter().map(|(source, _)| source.clone()));
-        for (source, current) in sources.iter().zip(self.fetch_versioned_handles(&sources).await?) {
-            source.bind_history_version(current.history_version());
+        for (source, description) in sources.iter().zip(self.describe_collections(&sources).await?)
+        {
+            source.bind_history_version(Some(description.history_version));
+            source.check_history_version(&description)?;
         }
         Ok(())
+    }
+
+    /// Returns handles of `collections` that carry the history versions that `timestamp` needs.
+    ///
+    /// `timestamp` must be of their present histories, as a position is that a watch, a hold, a read
+    /// or a writer has just given through them. Pass a stored position with its stored version instead.
+    pub async fn attach_history_versions(
+        &self,
+        collections: &[Collection],
+        timestamp: Timestamp,
+    ) -> Result<Vec<Collection>> {
+        Box::pin(self.bind_handles(collections.iter().map(|it| (it, timestamp)).collect())).await?;
+        let attach = |handle: &Collection| match handle.history_version() {
+            None => handle.clone(),
+            version => handle.with_history_version(version),
+        };
+        Ok(collections.iter().map(attach).collect())
+    }
+
+    /// Returns a handle for each of `positions`, which the caller has given, with the version that a
+    /// request may carry. Fails with `Compacted` if a handle has observed an earlier history.
+    async fn choose_usable_versions(
+        &self,
+        positions: &[(&Collection, Timestamp)],
+    ) -> Result<Vec<Collection>> {
+        let handles = || positions.iter().map(|(handle, _)| *handle);
+        let unconfirmed = Vec::from_iter(handles().filter(|it| !it.has_usable_version()));
+        self.check_history_versions(&unconfirmed).await?;
+        self.bind_handles(positions.iter().filter(|(it, _)| it.is_observed()).copied().collect())
+            .await?;
+        Ok(handles().map(Collection::remove_unusable_version).collect())
     }
 
     /// Records that a call has picked `timestamp` for `targets`, in the histories of `versioned`.
@@ -181,16 +240,28 @@ impl Client {
         &self,
         positions: &[(&Collection, Timestamp)],
     ) -> Result<()> {
-        self.check_history_versions(&Vec::from_iter(positions.iter().map(|(it, _)| *it))).await?;
-        self.bind_observed_handles(positions).await?;
-        let unobserved = positions.iter().filter(|(source, _)| !source.is_observed()).copied();
-        let selected = self.select_off_timeline(unobserved.collect(), MAX_UNVERSIONED_LEAD).await?;
+        let usable = positions.iter().map(|(it, _)| *it).filter(|it| it.has_usable_version());
+        self.check_history_versions(&Vec::from_iter(usable)).await?;
+        let handles = self.choose_usable_versions(positions).await?;
+        let positions = handles.iter().zip(positions).map(|(handle, (_, at))| (handle, *at));
+        let selected = self.select_off_timeline(positions.collect(), MAX_UNVERSIONED_LEAD).await?;
         let Some((source, timestamp)) = selected.first() else { return Ok(()) };
         let message = format!(
             "an offset, a time before the cluster's creation or a time ahead of the present needs \
              the history version of source {source}: timestamp={timestamp}"
         );
         Err(Error::new(ErrorKind::Compacted, message))
+    }
+
+    /// Records that a hold has picked `timestamp`. Fails with `Compacted` if one of `collections` has
+    /// another version than its partition.
+    pub(crate) async fn record_held_position(
+        &self,
+        collections: &[Collection],
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        self.check_history_versions(&Vec::from_iter(collections)).await?;
+        self.bind_handles(collections.iter().map(|it| (it, timestamp)).collect()).await
     }
 
     /// Fails with `Conflict` if one of `tables` has another version than its partition. A later forced
@@ -208,16 +279,11 @@ impl Client {
     async fn check_history_versions(&self, collections: &[&Collection]) -> Result<()> {
         let versioned = collections.iter().filter(|it| it.history_version().is_some());
         let versioned = Vec::from_iter(versioned.copied().cloned());
-        for (handle, current) in
-            versioned.iter().zip(self.fetch_versioned_handles(&versioned).await?)
-        {
-            if let Some(version) = handle.history_version()
-                && current.history_version() != Some(version)
-            {
-                return Err(build_replaced_error(handle, version));
-            }
-        }
-        Ok(())
+        let descriptions = self.describe_collections(&versioned).await?;
+        versioned
+            .iter()
+            .zip(&descriptions)
+            .try_for_each(|(it, state)| it.check_history_version(state))
     }
 
     /// Returns handles of `collections` for a position that came with the `combined` version, as that
@@ -260,15 +326,15 @@ impl Client {
     }
 
     /// Returns `targets` with handles whose versions a read at `time` must carry.
-    pub(super) async fn choose_read_versions<'a>(
+    pub(super) async fn choose_read_versions(
         &self,
-        targets: &'a [ReadTarget],
+        targets: &[ReadTarget],
         after: Option<Timestamp>,
         time: ReadTime,
         combined: Option<u64>,
-    ) -> Result<Cow<'a, [ReadTarget]>> {
+    ) -> Result<Vec<ReadTarget>> {
         if let Some(combined) = combined {
-            return Ok(self.distribute_history_version(targets, combined).await?.into());
+            return self.distribute_history_version(targets, combined).await;
         }
         let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
         let handles = || targets.iter().map(|target| &target.collection);
@@ -278,19 +344,23 @@ impl Client {
             // The version of a handle applies only to a position that the caller gives.
             (ReadTime::Latest, None) => {
                 let unversioned = Vec::from_iter(handles().map(|it| it.with_history_version(None)));
-                Ok(replace_handles(targets, &unversioned).into())
+                Ok(replace_handles(targets, &unversioned))
             }
             (ReadTime::Freshest, None) => {
                 let current = self.fetch_versioned_handles(&list_sources(handles())).await?;
-                Ok(replace_handles(targets, &current).into())
+                Ok(replace_handles(targets, &current))
             }
             (ReadTime::Freshest, Some(_)) => {
                 self.check_positions(&positions).await?;
-                Ok(self.add_current_versions(targets).await?.into())
+                self.add_current_versions(targets).await
             }
             (ReadTime::At(_) | ReadTime::Latest, _) => {
-                self.bind_observed_handles(&positions).await?;
-                Ok(targets.into())
+                let handles = self.choose_usable_versions(&positions).await?;
+                let replace = |(target, collection): (&ReadTarget, _)| ReadTarget {
+                    collection,
+                    ..target.clone()
+                };
+                Ok(targets.iter().zip(handles).map(replace).collect())
             }
         }
     }
@@ -318,7 +388,7 @@ impl Client {
         if let Some(combined) = combined {
             return self.distribute_history_version(targets, combined).await;
         }
-        let sources = list_sources(handles().filter(|it| it.is_unversioned_source()));
+        let sources = list_sources(handles().filter(|it| !it.has_usable_version()));
         let descriptions = self.describe_collections(&sources).await?;
         let mut states = sources.iter().zip(&descriptions).filter(|_| is_resumed);
         // The upper of an earlier history's listen may have been ahead. That of a view never is.

@@ -55,7 +55,8 @@ impl ViewInputs {
             Some(timestamp) => (timestamp, hold_inputs(lease, collections, timestamp).await?),
             None => hold_latest_timestamp(lease, collections).await?,
         };
-        let targets: Vec<_> = collections.iter().map(ReadTarget::all).collect();
+        let versioned = lease.client().attach_history_versions(collections, snapshot_timestamp);
+        let targets = Vec::from_iter(versioned.await?.iter().map(ReadTarget::all));
         let start = ListenStart::Snapshot(ReadTime::At(snapshot_timestamp));
         let options = ListenOptions {
             progress_interval: PROGRESS_INTERVAL,

@@ -227,9 +227,10 @@ impl ViewOutput {
     async fn scan_contents(&self) -> Result<Scan> {
         // The upper may be inside the gap that a publication or a forced recovery left.
         let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
-        let (targets, time) =
-            ([ReadTarget::all(self.writer.source())], ReadTime::At(self.upper.previous()));
-        self.lease.client().scan_with(&targets, time, options).await
+        let (client, timestamp) = (self.lease.client(), self.upper.previous());
+        let outputs = std::slice::from_ref(self.writer.source());
+        let output = &client.attach_history_versions(outputs, timestamp).await?[0];
+        client.scan_with(&[ReadTarget::all(output)], ReadTime::At(timestamp), options).await
     }
 }
 

@@ -91,6 +91,7 @@ impl Session {
             upper: description.upper.0,
             retention_ms: description.retention.as_millis().try_into().unwrap_or(u64::MAX),
             history_version: description.history_version,
+            is_replacement: description.is_replacement,
             metadata: description.metadata,
             metadata_version: description.metadata_version,
         })

@@ -85,7 +85,9 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
         assert_eq!(ReadTime::At(timestamp), time);
         for handle in [reader, holder] {
             assert_eq!(handle.history_version(), Some(version));
-            assert_eq!(fixture.read_keys(&handle, time).await.unwrap(), ["new"]);
+            assert_error_kind(fixture.read_keys(&handle, time).await, ErrorKind::Compacted);
+            let versioned = handle.with_history_version(Some(version));
+            assert_eq!(fixture.read_keys(&versioned, time).await.unwrap(), ["new"]);
         }
         // The hold is another caller's, so it does not tell which history this read means.
         let other = fixture.read_keys(&resolve_name(&fixture).await, time).await;
@@ -279,18 +281,73 @@ async fn refuse_stored_offset_through_handle_that_has_described_the_successor() 
     assert_eq!(fixture.read_keys(&versioned, ReadTime::At(offset)).await.unwrap(), ["new"]);
 }
 
-/// An open bug: the handle cannot tell a stored offset from one that its watch has reported.
+/// Returns handles of the source that have each observed it in another way.
+async fn observe_source(fixture: &Fixture, writer: &WriteHandle) -> Vec<Collection> {
+    let Fixture { client, lease, .. } = fixture;
+    let mut handles = vec![writer.source().clone()];
+    for _ in 0..5 {
+        handles.push(resolve_name(fixture).await);
+    }
+    let watch = client.watch_frontiers(&handles[1..2], Default::default());
+    watch.wait_for_upper(&handles[1], Timestamp(9)).await.unwrap();
+    fixture.read_keys(&handles[2], ReadTime::Freshest).await.unwrap();
+    lease.hold_timestamp(&handles[3..4], ReadTime::Freshest).await.unwrap();
+    lease.acquire_holds(&[(handles[4].clone(), Timestamp::MIN)], HoldMode::AtLeast).await.unwrap();
+    let start = ListenStart::Snapshot(ReadTime::Freshest);
+    receive_first_batch(fixture, &handles[5], start, None).await.unwrap();
+    handles
+}
+
+/// Returns the kind of error, if any, of each call that takes a position.
+async fn use_position(
+    fixture: &Fixture,
+    source: &Collection,
+    timestamp: Timestamp,
+) -> [Option<ErrorKind>; 7] {
+    let Fixture { client, lease, .. } = fixture;
+    let (targets, time) = ([ReadTarget::all(source)], ReadTime::At(timestamp));
+    let errors = [
+        client.read(&targets, time).await.err(),
+        client.scan_updates(&targets, timestamp, time).await.err(),
+        client.scan_updates(&targets, timestamp, ReadTime::Freshest).await.err(),
+        receive_first_batch(fixture, source, ListenStart::Snapshot(time), None).await.err(),
+        receive_first_batch(fixture, source, ListenStart::After(timestamp), None).await.err(),
+        lease.hold_timestamp(slice::from_ref(source), time).await.err(),
+        lease.acquire_holds(&[(source.clone(), timestamp)], HoldMode::Exact).await.err(),
+    ];
+    errors.map(|error| Some(error?.kind))
+}
+
 #[tokio::test]
-#[should_panic(expected = "the stored offset was answered by another history")]
 async fn refuse_stored_offset_through_handle_that_has_watched_the_successor() {
+    let (fixture, offset) = (Fixture::start().await, Timestamp(8));
+    let first_writer = load_source(&fixture, "old", Timestamp(10)).await;
+    for (index, source) in observe_source(&fixture, &first_writer).await.iter().enumerate() {
+        assert_eq!(use_position(&fixture, source, offset).await, [None; 7], "index={index}");
+    }
+    drop_source(&fixture, first_writer).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    for (index, source) in observe_source(&fixture, &writer).await.iter().enumerate() {
+        let refusals = [Some(ErrorKind::Compacted); 7];
+        assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
+        let attached = fixture.client.attach_history_versions(slice::from_ref(source), offset);
+        let attached = attached.await.unwrap().remove(0);
+        assert_eq!(use_position(&fixture, &attached, offset).await, [None; 7], "index={index}");
+        assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn upsert_into_replaced_source_with_offsets() {
     let fixture = Fixture::start().await;
     drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
-    load_source(&fixture, "new", Timestamp(10)).await;
-    let source = resolve_name(&fixture).await;
-    let watch = fixture.client.watch_frontiers(slice::from_ref(&source), Default::default());
-    watch.wait_for_upper(&source, Timestamp(9)).await.unwrap();
-    let keys = fixture.read_keys(&source, ReadTime::At(Timestamp(9))).await;
-    assert!(keys.is_err(), "the stored offset was answered by another history: {keys:?}");
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    let mut append = writer.begin_append();
+    append.upsert(Timestamp(10), b"new", b"changed");
+    append.compare_and_append(Timestamp(10), Timestamp(11)).await.unwrap();
+    let snapshot =
+        fixture.client.read(&[ReadTarget::all(writer.source())], ReadTime::Freshest).await;
+    assert_eq!(Vec::from_iter(snapshot.unwrap().rows(0).map(|row| row.value)), [b"changed"]);
 }
 
 #[tokio::test]

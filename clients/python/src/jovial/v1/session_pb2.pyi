@@ -564,7 +564,7 @@ class DescribeCollectionRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class DescribeCollectionResponse(_message.Message):
-    __slots__ = ("name", "kind", "since", "upper", "retention_ms", "metadata", "metadata_version", "history_version")
+    __slots__ = ("name", "kind", "since", "upper", "retention_ms", "metadata", "metadata_version", "history_version", "is_replacement")
     NAME_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
@@ -573,6 +573,7 @@ class DescribeCollectionResponse(_message.Message):
     METADATA_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSION_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IS_REPLACEMENT_FIELD_NUMBER: _ClassVar[int]
     name: str
     kind: CollectionKind
     since: int
@@ -581,7 +582,8 @@ class DescribeCollectionResponse(_message.Message):
     metadata: bytes
     metadata_version: int
     history_version: int
-    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ..., history_version: _Optional[int] = ...) -> None: ...
+    is_replacement: bool
+    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ..., history_version: _Optional[int] = ..., is_replacement: _Optional[bool] = ...) -> None: ...
 
 class SetMetadataRequest(_message.Message):
     __slots__ = ("name", "metadata", "expected_version", "lease")
