@@ -14,7 +14,7 @@ use fs_err::tokio::{self as fs, File};
 use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
-use jovial_client::{CollectionKind, Quota, Rows, Timestamp};
+use jovial_client::{CollectionKind, Quota, Rows, TableOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -80,6 +80,9 @@ pub(crate) struct CollectionRecord {
     /// The number of rows that each import had added to the table.
     #[serde(default)]
     pub imports: BTreeMap<String, u64>,
+    /// How the history of a table had begun, from version 4.
+    #[serde(default)]
+    pub origin: Option<TableOrigin>,
     /// `name` is not the one that the collection had in the backup.
     #[serde(skip)]
     pub is_renamed: bool,

@@ -1,6 +1,6 @@
 //! Takes a backup while the store keeps serving.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
@@ -21,7 +21,7 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
-use crate::import::{ProgressTag, is_progress_table, read_import_progress};
+use crate::import::{ProgressTag, is_progress_table, read_import_progress, rebase_progress};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -65,6 +65,9 @@ pub async fn create_backup(
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
     jovial_client::record_stream_losses(&mut cut.collections);
+    let tables = cut.collections.iter().filter(|(it, _)| it.kind() == CollectionKind::Table);
+    let origins = client.find_origins(Vec::from_iter(tables.map(|it| (&it.0, &it.1)))).await?;
+    let origins = HashMap::<_, _>::from_iter(origins.into_iter().map(|it| (it.id, it)));
     let mut imports = BTreeMap::new();
     for entry in std::mem::take(&mut cut.collections) {
         if !is_progress_table(&entry.0) {
@@ -76,7 +79,8 @@ pub async fn create_backup(
         let is_only_progress =
             !progress.is_empty() && !has_other_rows && entry.1.metadata_version == 0;
         // A tenant's rows say nothing about another tenant's tables.
-        imports.insert(split_collection_name(entry.0.name())?.0.to_owned(), progress);
+        let tenant = split_collection_name(entry.0.name())?.0.to_owned();
+        imports.insert(tenant, (origins[&entry.0.id()], progress));
         if is_only_progress {
             cut.hold.downgrade(&entry.0, Timestamp::MAX);
         } else {
@@ -90,9 +94,15 @@ pub async fn create_backup(
         while let Some(entry) = cut.collections.get(next_index.fetch_add(1, Ordering::Relaxed)) {
             let record = copy_collection(client, &cut, entry, &mut writer).await;
             let mut record = record.with_context(|| format!("cannot back up {}", entry.0))?;
-            let progress = imports.get(split_collection_name(&record.name)?.0);
-            record.imports =
-                progress.and_then(|it| it.get(&entry.0.id())).cloned().unwrap_or_default();
+            record.origin = origins.get(&entry.0.id()).copied();
+            if let Some(origin) = record.origin
+                && let Some((progress_origin, progress)) =
+                    imports.get(split_collection_name(&record.name)?.0)
+                && let Some(progress) = progress.get(&origin.id)
+            {
+                record.imports =
+                    rebase_progress(progress, origin.get_separate_loss_end(progress_origin));
+            }
             records.push(record);
             cut.hold.downgrade(&entry.0, Timestamp::MAX);
         }
@@ -217,6 +227,7 @@ async fn copy_collection(
         later_updates: Vec::new(),
         later_gaps: Vec::new(),
         imports: BTreeMap::new(),
+        origin: None,
         is_renamed: false,
     };
     if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)

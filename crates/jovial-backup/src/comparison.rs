@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::slice;
 
 use anyhow::Result;
-use jovial_client::{Collection, CollectionKind, Lease, ReadTime, Rows, Scan, Timestamp};
+use jovial_client::{
+    Collection, CollectionKind, Lease, ReadTime, Rows, Scan, Timestamp, remove_restored_tables,
+};
 use jovial_reconciler::ViewDefinition;
 
 use crate::archive::{Backup, CollectionRecord, ViewRecord};
@@ -51,10 +53,11 @@ pub(crate) async fn compare_settings(
     collection: &Collection,
 ) -> Result<Option<&'static str>> {
     let description = lease.client().describe_collection(collection).await?;
+    let metadata = remove_restored_tables(&description.metadata);
     Ok(find_first([
         (collection.kind() != record.kind, "its kind"),
         (description.retention != record.retention, "its retention"),
-        (description.metadata != record.metadata, "its metadata"),
+        (metadata != remove_restored_tables(&record.metadata), "its metadata"),
     ]))
 }
 

@@ -3,7 +3,7 @@
 //! A session takes a key's commit timestamp from the history of its row, which a backup does not
 //! have. So the backup writes it into the row, as the field `committed_at`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease,
@@ -12,7 +12,7 @@ use jovial_client::{
 };
 use serde_json::Value;
 
-use crate::archive::Backup;
+use crate::archive::{Backup, CollectionRecord};
 use crate::import::is_progress_table;
 use crate::load::retry_overloaded;
 
@@ -87,11 +87,13 @@ fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<u8>> {
     serde_json::to_vec(&record).ok()
 }
 
-/// Returns `rows` of an idempotency table in one form, whether or not they have `committed_at`.
+/// Returns `rows` of an idempotency table in one form, whether or not they have `committed_at` or
+/// `is_superseded`.
 pub(crate) fn remove_annotations(rows: &Rows) -> Rows {
     let remove_annotation = |value| {
         let mut record: Value = serde_json::from_slice(value).ok()?;
-        record.get_mut("v1")?.as_object_mut()?.remove(TIMESTAMP_FIELD);
+        let fields = record.get_mut("v1")?.as_object_mut()?;
+        fields.retain(|name, _| ![TIMESTAMP_FIELD, SUPERSEDED_FIELD].contains(&name.as_str()));
         record.sort_all_objects();
         serde_json::to_vec(&record).ok()
     };
@@ -144,44 +146,139 @@ pub(crate) async fn check_unsaved_keys(
 async fn has_committed_key(client: &Client, table: &Collection) -> Result<bool> {
     let mut scan = client.scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
     while let Some(chunk) = scan.next_chunk().await? {
-        let records = chunk.rows.iter().map(|row| serde_json::from_slice::<Value>(row.value));
-        if records.flatten().any(|record| record["v1"]["is_committed"] == true) {
+        if chunk.rows.iter().any(|row| decode_fields(row.value)["is_committed"] == true) {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-/// Marks the committed keys of each tenant that gets one of the `restored` tables, and that keeps an
-/// idempotency table which `backup` lacks. A key's row does not say which tables its commit wrote,
-/// so a session refuses to report any of them as committed. Call it before the publication.
+/// Marks the committed keys of every tenant whose rows may be missing once the `restored` collections are
+/// published, so that no session reports them as committed. Call it before the publication.
 pub(crate) async fn mark_superseded_keys(
     lease: &Lease,
     backup: &Backup,
-    visible: &HashMap<String, Collection>,
     restored: &[Collection],
-) -> Result<()> {
-    let mut names = BTreeSet::new();
-    for table in restored {
-        if table.kind() == CollectionKind::Table && !is_progress_table(table) {
-            names.insert(format!("{}/{TABLE_NAME}", split_collection_name(table.name())?.0));
+) -> anyhow::Result<()> {
+    let is_data = |it: &&Collection| it.kind() == CollectionKind::Table && !is_progress_table(it);
+    let restored_names = HashSet::from_iter(restored.iter().filter(is_data).map(Collection::name));
+    if restored_names.is_empty() {
+        return Ok(());
+    }
+    let records = backup.manifest.collections.iter().map(|record| (record.name.as_str(), record));
+    let records = HashMap::from_iter(records);
+    // A session may have created a table of keys during the restore.
+    let visible = lease.client().list_collections(None).await?;
+    let visible_names = &HashSet::from_iter(visible.iter().map(Collection::name));
+    for table in visible.iter().chain(restored).filter(|it| is_idempotency_table(it)) {
+        let tenant = split_collection_name(table.name())?.0;
+        let has_restored_table =
+            restored_names.iter().any(|name| name.split('/').next() == Some(tenant));
+        let saved = records.get(table.name()).copied();
+        let is_loaded = restored_names.contains(table.name());
+        let (records, restored_names) = (&records, &restored_names);
+        let keys = KeyTable {
+            tenant,
+            has_restored_table,
+            saved,
+            is_loaded,
+            records,
+            restored_names,
+            visible_names,
+        };
+        match keys.mark_keys(lease, backup, table).await {
+            Err(error)
+                if !is_loaded
+                    && error
+                        .downcast_ref()
+                        .is_some_and(|it: &Error| it.kind == ErrorKind::NotFound) => {}
+            result => result?,
         }
     }
-    for record in &backup.manifest.collections {
-        names.remove(&record.name);
-    }
-    let tables = names.iter().filter_map(|name| visible.get(name));
-    for table in tables.filter(|it| is_idempotency_table(it)) {
+    Ok(())
+}
+
+/// A table of idempotency keys, as a restore affects it.
+struct KeyTable<'a> {
+    tenant: &'a str,
+    has_restored_table: bool,
+    /// Its record, if the backup has the same keys.
+    saved: Option<&'a CollectionRecord>,
+    is_loaded: bool,
+    records: &'a HashMap<&'a str, &'a CollectionRecord>,
+    restored_names: &'a HashSet<&'a str>,
+    visible_names: &'a HashSet<&'a str>,
+}
+
+impl KeyTable<'_> {
+    async fn mark_keys(
+        &self,
+        lease: &Lease,
+        backup: &Backup,
+        table: &Collection,
+    ) -> anyhow::Result<()> {
+        let mut saved_marks = HashSet::new();
+        if let Some(record) = self.saved.filter(|_| !self.is_loaded) {
+            let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+            while let Some(rows) = reader.read_chunk().await? {
+                let marked =
+                    rows.iter().filter(|row| decode_fields(row.value)[SUPERSEDED_FIELD] == true);
+                saved_marks.extend(marked.map(|row| row.key.to_vec()));
+            }
+        }
         let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
         while let Some(chunk) = scan.next_chunk().await? {
-            let unmarked = chunk.rows.iter().filter(|row| mark_record(row.value).is_some());
+            let unmarked = chunk.rows.iter().filter(|row| {
+                (saved_marks.contains(row.key) || self.is_superseded(&decode_fields(row.value)))
+                    && mark_record(row.value).is_some()
+            });
             let targets = Vec::from_iter(unmarked.map(|row| ReadTarget::key(table, row.key)));
             for batch in targets.chunks(MAX_BATCH_KEYS) {
                 retry_overloaded(async || mark_rows(lease, table, batch).await).await?;
             }
         }
+        Ok(())
     }
-    Ok(())
+
+    /// Returns whether a table may lack the commit of the record with `fields` after the restore.
+    fn is_superseded(&self, fields: &Value) -> bool {
+        let get_time = |field| fields[field].as_u64().map(Timestamp);
+        let timestamp = get_time(TIMESTAMP_FIELD).or(get_time("written_at")).unwrap_or_default();
+        let key_origin = self.saved.and_then(|record| record.origin);
+        let Some(names) = fields["tables"].as_array() else {
+            // A record of release 0.5.0 or earlier stands for all tables of its tenant.
+            let Some(key_origin) = key_origin else {
+                return self.saved.is_none() && self.has_restored_table;
+            };
+            let own =
+                self.records.values().filter(|it| it.name.split('/').next() == Some(self.tenant));
+            return own
+                .filter_map(|it| it.origin)
+                .any(|it| it.get_separate_loss_end(&key_origin) > timestamp);
+        };
+        names.iter().filter_map(Value::as_str).any(|name| {
+            let is_own = name.starts_with('/');
+            let name = format!("{}{name}", if is_own { self.tenant } else { "" });
+            let is_restored = self.restored_names.contains(name.as_str());
+            let Some(saved) = self.saved else { return is_restored };
+            match self.records.get(name.as_str()).filter(|_| is_own || !saved.is_renamed) {
+                // An own table was dropped before the backup. It may exist again, with another history.
+                None => self.is_loaded && (!is_own || self.visible_names.contains(name.as_str())),
+                Some(_) if !self.is_loaded && !is_restored => false,
+                Some(record) => {
+                    (record.origin.zip(key_origin)).is_some_and(|(origin, key_origin)| {
+                        origin.may_lack_commit(&key_origin, timestamp)
+                    })
+                }
+            }
+        })
+    }
+}
+
+/// Returns the fields of the record `value`, or `null` if it is none.
+fn decode_fields(value: &[u8]) -> Value {
+    let mut record = serde_json::from_slice(value).unwrap_or(Value::Null);
+    record.get_mut("v1").map(Value::take).unwrap_or_default()
 }
 
 /// Reads `targets` again, because a session may have expired or rewritten their rows.

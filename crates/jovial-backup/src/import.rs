@@ -25,7 +25,8 @@ use crate::row_file::read_batches;
 
 /// Has one row for each import, whose value is the number of rows that are done. The key is
 /// `TABLE_ID@TAG/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`. Unlike the checksum, the hash depends on the
-/// order of the rows.
+/// order of the rows. After a forced recovery that may have kept progress and lost its rows, `LABEL` is
+/// followed by `\0LOSS_END`, and progress with another end is refused.
 ///
 /// Release 0.4.0 and earlier wrote the *legacy* key `TABLE_ID/FILE_HASH/LABEL`, which a tenant's own
 /// row can have too. So a backup saves such a row both as data and as progress, and a restore writes
@@ -68,6 +69,7 @@ pub async fn import_file(
         "the label is too long: label_bytes={}, limit={MAX_LABEL_BYTES}",
         label.len()
     );
+    ensure!(!label.contains('\0'), "the label contains a NUL character: label={label:?}");
     let file = inspect_file(path).await?;
 
     let specs = [CollectionSpec::table(name), get_progress_table_spec(name)?];
@@ -77,8 +79,12 @@ pub async fn import_file(
     };
     let tables = client.ensure_collections(&specs).await?;
     let tag = ProgressTag::new(client, &tables[1]);
-    let import =
-        Import { lease, table: &tables[0], progress_table: &tables[1], tag, file: &file, label };
+    let read_loss_end = async || {
+        let origins = client.read_origins(&tables).await?;
+        anyhow::Ok(origins[0].get_separate_loss_end(&origins[1]))
+    };
+    let (table, progress_table, loss_end) = (&tables[0], &tables[1], read_loss_end().await?);
+    let import = Import { lease, table, progress_table, tag, file: &file, label, loss_end };
     let commit_batches = async {
         // The new table may replace a dropped one.
         if has_changed {
@@ -105,6 +111,7 @@ pub async fn import_file(
                 (first_row, has_changed) = (end_row, true);
             }
         }
+        import.check_loss_end(read_loss_end().await?)?;
         anyhow::Ok(Ok(ImportSummary { timestamp, contents: file.contents, skipped_row_count }))
     };
     match commit_batches.await {
@@ -254,6 +261,31 @@ pub(crate) async fn read_import_progress(
         }
     }
     Ok((imports, has_untagged_rows))
+}
+
+/// Splits a label, or an import's id, from the end of the loss that preceded the import.
+fn split_loss_end(label: &str) -> (&str, Timestamp) {
+    let parts = label.rsplit_once('\0').and_then(|(label, end)| Some((label, end.parse().ok()?)));
+    parts.map_or((label, Timestamp::MIN), |(label, end)| (label, Timestamp(end)))
+}
+
+fn append_loss_end(label: &str, loss_end: Timestamp) -> String {
+    if loss_end == Timestamp::MIN { label.to_owned() } else { format!("{label}\0{}", loss_end.0) }
+}
+
+/// Returns the `progress` of a table with `loss_end`, as that of its restored copy, which has no loss.
+pub(crate) fn rebase_progress(
+    progress: &BTreeMap<String, u64>,
+    loss_end: Timestamp,
+) -> BTreeMap<String, u64> {
+    let rebase_id = |import_id: &String| {
+        let (plain_id, recorded_end) = split_loss_end(import_id);
+        // A legacy key is found only under its exact label.
+        let is_legacy = import_id.find('/') == Some(64);
+        let is_valid = is_legacy || recorded_end == loss_end;
+        append_loss_end(plain_id, if is_valid { Timestamp::MIN } else { Timestamp::MAX })
+    };
+    progress.iter().map(|(import_id, row_count)| (rebase_id(import_id), *row_count)).collect()
 }
 
 /// Returns the saved rows of a progress table that have a legacy key.
@@ -418,9 +450,24 @@ struct Import<'a> {
     tag: ProgressTag,
     file: &'a InspectedFile,
     label: &'a str,
+    /// The end of the latest forced recovery of `table` that `progress_table` did not share, or `MIN`.
+    loss_end: Timestamp,
 }
 
 impl Import<'_> {
+    /// Fails with `Compacted` unless `loss_end` is that of this import.
+    fn check_loss_end(&self, loss_end: Timestamp) -> jovial_client::Result<()> {
+        if loss_end == self.loss_end {
+            return Ok(());
+        }
+        let message = format!(
+            "a forced recovery of {} may have lost rows that this import had added. Read the table, \
+             and import the missing rows with a new label",
+            self.table
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
+
     /// Returns the start of the keys of all imports of these rows.
     fn get_key_prefix(&self) -> String {
         self.tag.build_key(self.table.id(), self.file.contents.checksum)
@@ -449,9 +496,11 @@ impl Import<'_> {
             let [_, _, hash, total, label] = key.splitn(5, '/').collect::<Vec<_>>()[..] else {
                 return Err(Error::invalid(format!("malformed import progress: key={key:?}")));
             };
+            let (label, loss_end) = split_loss_end(label);
             if label != self.label {
                 continue;
             }
+            self.check_loss_end(loss_end)?;
             let row_count = decode_row_count(row.value)?;
             if row_count == decode_row_count(total.as_bytes())? {
                 return Ok(self.file.contents.row_count);
@@ -466,7 +515,10 @@ impl Import<'_> {
         }
         let has_marker = snapshot.rows(3).next().is_some();
         let mut legacy_rows = snapshot.rows(1).chain(snapshot.rows(2).filter(|_| !has_marker));
-        legacy_rows.try_fold(0, |row_count, row| Ok(decode_row_count(row.value)?.max(row_count)))
+        legacy_rows.try_fold(0, |row_count, row| {
+            self.check_loss_end(Timestamp::MIN)?;
+            Ok(decode_row_count(row.value)?.max(row_count))
+        })
     }
 
     /// Commits `rows`, which are those from `first_row` up to `end_row` of the file.
@@ -478,7 +530,8 @@ impl Import<'_> {
     ) -> jovial_client::Result<Timestamp> {
         let (targets, InspectedFile { contents, hash, .. }) =
             (self.list_progress_targets(), self.file);
-        let key = format!("{}/{hash}/{}/{}", self.get_key_prefix(), contents.row_count, self.label);
+        let label = append_loss_end(self.label, self.loss_end);
+        let key = format!("{}/{hash}/{}/{label}", self.get_key_prefix(), contents.row_count);
         let commit = self.lease.read_then_write(&targets, |snapshot, transaction| {
             let actual_row = self.decode_progress(snapshot)?;
             if actual_row != first_row {

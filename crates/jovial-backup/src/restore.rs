@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
-    Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
+    Leadership, Lease, LeaseId, Quota, TableOrigin, Timestamp, remove_restored_tables,
+    set_restored_tables, validate_name,
 };
 use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{
@@ -156,9 +157,12 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         let destinations = restore.prepare_destinations(&missing).await?;
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         progress.read_history_versions(&collections).await?;
+        let mut origins =
+            Vec::from_iter(destinations.iter().map(|it| (it.collection.id(), it.record.origin)));
+        origins.sort_unstable_by_key(|(id, _)| *id);
         futures::stream::iter(destinations.iter().map(Ok))
             .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
-                let result = restore.restore_collection(destination).await;
+                let result = restore.restore_collection(destination, &origins).await;
                 result.with_context(|| format!("cannot restore {}", destination.collection))
             })
             .await?;
@@ -186,7 +190,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
-        mark_superseded_keys(&leadership, backup, &restore.visible, &collections).await?;
+        mark_superseded_keys(&leadership, backup, &collections).await?;
         let quotas = restore.select_quotas().await?;
         client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
@@ -327,7 +331,8 @@ impl<'a> Restore<'a> {
         let description = self.client().describe_collection(collection).await?;
         let is_compatible = [collection.kind(), record.kind] == [CollectionKind::Table; 2]
             && description.retention == record.retention
-            && (description.metadata_version == 0 || description.metadata == record.metadata);
+            // The metadata of a stream lists the tables of one attempt.
+            && (description.metadata_version == 0 || description.metadata == remove_restored_tables(&record.metadata));
         if !is_compatible {
             return Ok(None);
         }
@@ -348,7 +353,12 @@ impl<'a> Restore<'a> {
             && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id())
     }
 
-    async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
+    /// `origins` has the id and the saved origin of every destination, in order of id.
+    async fn restore_collection(
+        &self,
+        destination: &Destination<'_>,
+        origins: &[(CollectionId, Option<TableOrigin>)],
+    ) -> Result<()> {
         let Destination { record, collection, present_row_count } = destination;
         load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
         let expected = record.compute_final_checksum();
@@ -369,8 +379,12 @@ impl<'a> Restore<'a> {
             } else {
                 self.client().get_timestamp().await?.0
             };
+            let metadata = match &record.origin {
+                Some(origin) => set_restored_tables(&record.metadata, origin, origins),
+                None => record.metadata.clone(),
+            };
             retry_overloaded(async || {
-                self.lease.restore_metadata(collection, version, record.metadata.clone()).await
+                self.lease.restore_metadata(collection, version, metadata.clone()).await
             })
             .await?;
         }

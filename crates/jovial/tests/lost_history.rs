@@ -282,3 +282,44 @@ async fn describe_intact_collection_beside_refused_one() {
     assert!(output.contains("recover accept"), "{output}");
     assert!(is_described, "the intact collection is not described: {output}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_keys_and_imports_whose_rows_a_recovery_may_have_lost_alone() {
+    let mut fleet = start_fleet().await;
+    let specs = ["t/input", "t/beside"].map(CollectionSpec::table);
+    let tables = fleet.client.create_collections(&specs).await.unwrap();
+    let destination = if tables[0].partition().0 == 2 { "3" } else { "2" };
+    run_jovial(&fleet, &["collection", "move", "t/input", "--to", destination]).expect_success();
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    commit_key(&mut session, "apart").await;
+    let [file, backup] =
+        ["rows", "backup"].map(|it| fleet.cluster.directory().join(it).display().to_string());
+    std::fs::write(&file, r#"{"key": "imported", "value": ""}"#).unwrap();
+    let import = |fleet: &Fleet, table: &str, label: &str| {
+        run_jovial(fleet, &["import", table, &file, "--label", label])
+    };
+    for table in ["t/input", "t/beside"] {
+        import(&fleet, table, "before").expect_success();
+    }
+    kill_survivor(&mut fleet);
+    recover_from_survivor(&mut fleet, &["t/_idempotency", "t/_imports", "t/beside", "t/input"]);
+    commit_key(&mut session, "later").await;
+    import(&fleet, "t/input", "after").expect_success();
+    run_jovial(&fleet, &["backup", &backup]).expect_success();
+    run_jovial(&fleet, &["restore", &backup, "--tenant", "t", "--as", "copy"]).expect_success();
+
+    for tenant in ["t", "copy"] {
+        let query = |key| api::GetOutcomeRequest {
+            idempotency_key: format!("{tenant}/{key}"),
+            attempt_id: None,
+        };
+        let status = session.get_outcome(query("apart")).await.unwrap_err();
+        assert!(status.message().contains("has committed, but"), "{status}");
+        assert!(session.get_outcome(query("later")).await.unwrap().into_inner().is_committed);
+        import(&fleet, &format!("{tenant}/input"), "before").expect_error("compacted");
+        for (table, label) in [("input", "after"), ("beside", "before")] {
+            let summary = import(&fleet, &format!("{tenant}/{table}"), label).expect_success();
+            assert_eq!(summary[0]["skipped_row_count"], 1);
+        }
+    }
+}

@@ -152,6 +152,40 @@ fn refuse_table_that_was_not_restored_with_its_stream() {
 }
 
 #[test]
+fn refuse_table_that_was_restored_from_another_backup_than_its_stream() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let commit = |count, options: &[&str]| {
+        let arguments = [&["commit", "--stream", "b/stream"], options].concat();
+        cluster.run_with_input(&arguments, join_lines((0..count).map(build_line)))
+    };
+    let [early, late, mixed] =
+        ["early", "late", "mixed"].map(|it| cluster.directory().join(it).display().to_string());
+    let restore_all = |restores: &[&[&str]]| {
+        cluster.run(&["collection", "drop", "a/t", "b/stream"]);
+        for arguments in restores {
+            cluster.run(&[&["restore"], *arguments].concat());
+        }
+    };
+    commit(1, &[]).expect_success();
+    cluster.run(&["backup", &early]);
+    commit(2, &[]).expect_success();
+    cluster.run(&["backup", &late]);
+    let (table, stream): (&[&str], &[&str]) =
+        (&[&early, "--tenant", "a"], &[&late, "--tenant", "b"]);
+    for restores in [[table, stream], [stream, table]] {
+        restore_all(&restores);
+        commit(3, &[]).expect_error("fenced");
+    }
+    cluster.run(&["backup", &mixed]);
+    restore_all(&[&[&mixed]]);
+    commit(3, &[]).expect_error("fenced");
+    restore_all(&[&[&late], &[&late]]);
+    assert_eq!(commit(3, &[]).expect_success().len(), 1);
+    assert_eq!(cluster.read_keys("a/t"), [0, 1, 2].map(format_key));
+}
+
+#[test]
 fn resume_after_a_forced_recovery_only_if_the_loss_is_accepted() {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);

@@ -164,7 +164,6 @@ async fn refuse_to_report_a_key_as_committed_after_a_restore_of_some_tables() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the repeat is a duplicate without its rows")]
 async fn refuse_to_report_a_key_of_another_tenant_as_committed_after_a_restore() {
     let mut cluster = TestCluster::start(1);
     let backup = cluster.directory().join("backup").display().to_string();
@@ -183,8 +182,61 @@ async fn refuse_to_report_a_key_of_another_tenant_as_committed_after_a_restore()
 
     let result = session.commit(request).await;
     assert!(cluster.read_keys("acme/orders").is_empty());
-    let status = result.expect_err("the repeat is a duplicate without its rows");
-    assert!(status.message().contains("a restore has since replaced tables"), "{status}");
+    let query = api::GetOutcomeRequest { idempotency_key: "other/lost".into(), attempt_id: None };
+    for status in [result.unwrap_err(), session.get_outcome(query).await.unwrap_err()] {
+        assert!(status.message().contains("a restore has since replaced tables"), "{status}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_a_key_as_committed_only_while_its_tables_have_its_history() {
+    let mut cluster = TestCluster::start(1);
+    let [early, late] =
+        ["early", "late"].map(|it| cluster.directory().join(it).display().to_string());
+    cluster.run(&["collection", "create", "acme/orders", "other/kept", "other/recreated"]);
+    cluster.run(&["backup", &early, "--tenant", "acme"]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let session = connect_session(&address).unwrap();
+    let commit = async |table: &str| {
+        let write = api::Write { table: table.into(), key: "row".into(), ..Default::default() };
+        let (writes, idempotency_key) = (vec![write], format!("other/{}", table.replace('/', "-")));
+        let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+        let result = session.clone().commit(request).await;
+        result
+            .map(|it| it.into_inner().is_duplicate)
+            .map_err(|it| it.message().contains("has committed, but"))
+    };
+    let commit_all = async || {
+        [commit("acme/orders").await, commit("other/kept").await, commit("other/recreated").await]
+    };
+    assert_eq!(commit_all().await, [Ok(false); 3]);
+    cluster.run(&["collection", "drop", "other/recreated"]);
+    assert_eq!(commit_all().await, [Ok(true); 3]);
+    cluster.run(&["collection", "create", "other/recreated"]);
+    assert_eq!(commit_all().await, [Ok(true), Ok(true), Err(true)]);
+
+    // The keys stay, and a restore hides that the table was created again.
+    cluster.run(&["backup", &late]);
+    cluster.run(&["collection", "drop", "acme/orders", "other/kept", "other/recreated"]);
+    cluster.run(&["restore", &late]);
+    assert_eq!(commit_all().await, [Ok(true), Ok(true), Err(true)]);
+
+    // The keys come from a later backup than a table that they wrote.
+    cluster.run(&[
+        "collection",
+        "drop",
+        "acme/orders",
+        "other/kept",
+        "other/recreated",
+        "other/_idempotency",
+    ]);
+    cluster.run(&["restore", &early]);
+    for _ in 0..2 {
+        cluster.run(&["restore", &late, "--tenant", "other"]);
+        assert_eq!(commit_all().await, [Err(true), Ok(true), Err(true)]);
+    }
 }
 
 /// Returns a cluster with `acme/orders` whose timeline is an hour ahead, as it is after a step of

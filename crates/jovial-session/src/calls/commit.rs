@@ -194,7 +194,8 @@ impl<'a> PendingCommit<'a> {
 
     async fn finish(mut self) -> Result<api::CommitResponse> {
         if let Some((key, read_timestamp)) = &self.key {
-            key.claim_for_commit(&mut self.builder.transaction, *read_timestamp);
+            let tables = key.encode_table_names(self.builder.iter_written_names());
+            key.claim_for_commit(&mut self.builder.transaction, *read_timestamp, tables);
         }
         let result = if self.builder.is_empty() && self.key.is_none() {
             self.session.client.get_timestamp().await

@@ -76,7 +76,9 @@ fn check_entry_count(field: &str, entry_count: usize, limit: usize) -> Result<()
 
 /// Repeats `call` once after `not_found`, which evicts the client's cached name of a collection
 /// that was dropped, and may have been created again, through another process.
-async fn retry_stale_names<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+pub async fn retry_stale_names<T, F: Future<Output = Result<T>>>(
+    call: impl Fn() -> F,
+) -> Result<T> {
     match call().await {
         Err(error) if error.kind == ErrorKind::NotFound => call().await,
         result => result,

@@ -1,12 +1,14 @@
 //! Turns the changes and conditions of requests into a transaction, within the session's limits.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::slice;
 
 use bytes::Bytes;
 use jovial_api::{self as api, Operation};
 use jovial_client::limits::{MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
-use jovial_client::{Collection, CollectionKind, Error, Lease, Result, Timestamp, Transaction};
+use jovial_client::{
+    Collection, CollectionId, CollectionKind, Error, Lease, Result, Timestamp, Transaction,
+};
 
 use super::changes::{Change, Columns, check_limit, count_column_bytes};
 use super::{count_key_bytes, to_key_range};
@@ -31,6 +33,7 @@ pub struct TransactionBuilder<'a> {
 #[derive(Default)]
 struct Totals {
     has_changes: bool,
+    written: BTreeSet<CollectionId>,
     /// After a change by key, the library may keep rows in memory instead of staging them.
     has_keyed_change: bool,
     precondition_count: usize,
@@ -87,6 +90,13 @@ impl<'a> TransactionBuilder<'a> {
         self.totals.precondition_count + self.totals.metadata_version_count > 0
     }
 
+    /// Iterates over the names of the tables that the transaction writes.
+    pub fn iter_written_names(&self) -> impl Iterator<Item = &str> {
+        let written =
+            self.collections.iter().filter(|(_, it)| self.totals.written.contains(&it.id()));
+        written.map(|(name, _)| name.as_str())
+    }
+
     pub fn is_empty(&self) -> bool {
         !(self.totals.has_changes || self.has_conditions())
     }
@@ -126,7 +136,11 @@ impl<'a> TransactionBuilder<'a> {
                 kept_bytes += columns.count_row_bytes();
             }
             previous.take_if(|(previous_name, _)| *previous_name != name);
-            let (_, table) = *previous.get_or_insert_with(|| (name, &self.collections[name]));
+            let (_, table) = *previous.get_or_insert_with(|| {
+                let table = &self.collections[name];
+                totals.written.insert(table.id());
+                (name, table)
+            });
             columns.visit_changes(|change| {
                 totals.has_changes = true;
                 match change {

@@ -9,6 +9,9 @@
 //! one attempt writes its abort record under `KEY \0 ATTEMPT_ID` instead. Only the commits of that
 //! attempt depend on that row, so the key stays usable.
 //!
+//! A row names the tables that its commit wrote. It counts as a commit only while they have the same
+//! history: a restore marks the row, and a session checks for a re-creation or a forced recovery.
+//!
 //! The store replaces the `null` at the end of a new row with the commit timestamp. In a row of
 //! release 0.4.0 or earlier, that is only the timestamp of the row's update, which the elected session
 //! and a backup copy into the row.
@@ -20,14 +23,15 @@ mod timestamps;
 use std::time::Duration;
 
 use jovial_client::{
-    CollectionSpec, Error, ErrorKind, Lease, QueryOptions, ReadTarget, ReadTime, Result, Snapshot,
-    Timestamp, Transaction, split_collection_name, validate_name,
+    Collection, CollectionKind, CollectionSpec, Error, ErrorKind, Lease, QueryOptions, ReadTarget,
+    ReadTime, Result, Snapshot, Timestamp, Transaction, split_collection_name, validate_name,
 };
 use jovial_reconciler::ensure_table;
 use serde::{Deserialize, Serialize};
 
 pub use self::expiry::expire_keys;
 use crate::access::Caller;
+use crate::calls::retry_stale_names;
 use crate::session::Session;
 
 /// The name of the table within each tenant.
@@ -37,6 +41,9 @@ pub const TABLE_NAME: &str = "_idempotency";
 const MAX_BATCH_KEYS: usize = 1000;
 /// The elected session works on this many tables at once, so that a slow one does not stop the rest.
 const MAX_CONCURRENT_TABLES: usize = 8;
+
+/// Keeps a record below the limit of a row.
+const MAX_TABLE_NAME_BYTES: usize = 256 << 10;
 
 /// Returns the retention of a table whose keys are kept for `key_retention`.
 fn get_history_retention(key_retention: Duration) -> Duration {
@@ -55,6 +62,10 @@ enum Record {
         /// The attempt that committed, if it had a name.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         attempt_id: Option<String>,
+        /// The tables that the commit wrote. One of the key's own tenant is `/NAME`, so that a restore can
+        /// rename the tenant. They are unknown in a record of release 0.5.0 or earlier.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        tables: Option<Vec<String>>,
         /// A restore has replaced a table that the commit may have written.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_superseded: bool,
@@ -94,11 +105,28 @@ pub enum KeyState {
     Aborted,
 }
 
+/// Returns `name` as `/NAME`, if it belongs to `tenant`.
+fn strip_tenant<'a>(name: &'a str, tenant: &str) -> Option<&'a str> {
+    name.strip_prefix(tenant).filter(|rest| rest.starts_with('/'))
+}
+
+fn build_superseded_error(record: &Record, cause: &str) -> Error {
+    let message = format!(
+        "the idempotency_key has committed, but {cause}. Read the rows, and repeat the missing ones \
+         with a new key: commit_timestamp={}",
+        record.estimate_commit_timestamp()
+    );
+    Error::new(ErrorKind::Compacted, message)
+}
+
 pub struct IdempotencyKey {
     lease: Lease,
     /// The key's row, and then the attempt's if there is one.
     targets: Vec<ReadTarget>,
     attempt_id: Option<String>,
+    tenant: String,
+    /// The collections of other tenants that the caller's commit names.
+    foreign_names: Vec<String>,
 }
 
 impl IdempotencyKey {
@@ -132,7 +160,11 @@ impl IdempotencyKey {
         let row_keys = [Some(key.to_owned()), attempt_id.map(|id| format!("{key}\0{id}"))];
         let targets = row_keys.iter().flatten().map(|key| ReadTarget::key(&table, key.as_bytes()));
         let (lease, attempt_id) = (session.get_lease().await?, attempt_id.map(str::to_owned));
-        Ok(Self { targets: targets.collect(), lease, attempt_id })
+        let foreign_names =
+            required_names.iter().filter(|name| strip_tenant(name, tenant).is_none());
+        let foreign_names = foreign_names.map(|name| name.to_string()).collect();
+        let (targets, tenant) = (targets.collect(), tenant.to_owned());
+        Ok(Self { targets, lease, attempt_id, tenant, foreign_names })
     }
 
     pub async fn read_state(&self) -> Result<KeyState> {
@@ -141,18 +173,59 @@ impl IdempotencyKey {
             None => Ok(KeyState::Unused(snapshot.timestamp())),
             Some(Record::V1 { is_committed: false, .. }) => Ok(KeyState::Aborted),
             Some(record @ Record::V1 { is_superseded: true, .. }) => {
-                let message = format!(
-                    "the idempotency_key has committed, but a restore has since replaced tables of \
-                     its tenant. Read the rows, and repeat the missing ones with a new key: \
-                     commit_timestamp={}",
-                    record.estimate_commit_timestamp()
-                );
-                Err(Error::new(ErrorKind::Compacted, message))
+                let cause = "a restore has since replaced tables that it may have written";
+                Err(build_superseded_error(&record, cause))
             }
             Some(record) => {
+                retry_stale_names(|| self.check_histories(&record)).await?;
                 self.find_commit(record, snapshot.timestamp()).await.map(KeyState::Committed)
             }
         }
+    }
+
+    /// Fails with `Compacted` if a table that the commit of `record` wrote may lack it, because of a
+    /// re-creation or a forced recovery. If `record` does not name its tables, it checks the tenant's
+    /// for recoveries, and those of other tenants that the repeat names for any replacement.
+    async fn check_histories(&self, record: &Record) -> Result<()> {
+        let (client, Record::V1 { tables: names, .. }) = (self.lease.client(), record);
+        let mut tables = vec![self.targets[0].collection.clone()];
+        tables.extend(self.find_tables(names.as_ref().unwrap_or(&self.foreign_names)).await?);
+        let named_count = tables.len();
+        if names.is_none() {
+            let others = client.list_collections(Some(&self.tenant)).await?.into_iter();
+            tables.extend(others.filter(|it| it.kind() == CollectionKind::Table));
+        }
+        let origins = client.read_origins(&tables).await?;
+        let (key_origin, timestamp) = (&origins[0], record.estimate_commit_timestamp());
+        for (index, (table, origin)) in tables.iter().zip(&origins).enumerate().skip(1) {
+            let may_lack_commit = match names {
+                Some(_) => origin.may_lack_commit(key_origin, timestamp),
+                None if index < named_count && origin.created_at > timestamp => true,
+                None => origin.get_separate_loss_end(key_origin) > timestamp,
+            };
+            if may_lack_commit {
+                let cause = format!("{table} has since been replaced or has had a forced recovery");
+                return Err(build_superseded_error(record, &cause));
+            }
+        }
+        Ok(())
+    }
+
+    /// Resolves the `names` of a record, and omits the dropped ones.
+    async fn find_tables(&self, names: &[String]) -> Result<Vec<Collection>> {
+        let get_tenant = |name: &str| if name.starts_with('/') { &self.tenant[..] } else { "" };
+        let names = Vec::from_iter(names.iter().map(|name| format!("{}{name}", get_tenant(name))));
+        let (mut tables, mut batches) = (Vec::new(), vec![&names[..]]);
+        // A batch is all or none, so one with a dropped table is bisected.
+        while let Some(batch) = batches.pop() {
+            match self.lease.client().resolve_current_collections(batch).await {
+                Ok(resolved) => tables.extend(resolved),
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                Err(_) if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
+                Err(_) => {}
+            }
+        }
+        Ok(tables)
     }
 
     /// Like [`Self::read_state`], for a commit in flight that read the key as unused at
@@ -218,13 +291,29 @@ impl IdempotencyKey {
         }
     }
 
-    /// Makes `transaction` use the key, which was unused at `read_timestamp`.
-    pub fn claim_for_commit(&self, transaction: &mut Transaction, read_timestamp: Timestamp) {
+    /// Returns `names` as a record has them, or `None` if they exceed `MAX_TABLE_NAME_BYTES`.
+    pub fn encode_table_names<'a>(
+        &self,
+        names: impl Iterator<Item = &'a str>,
+    ) -> Option<Vec<String>> {
+        let names = names.map(|name| strip_tenant(name, &self.tenant).unwrap_or(name).to_owned());
+        let mut names = Vec::from_iter(names);
+        names.sort_unstable();
+        Some(names).filter(|it| it.iter().map(String::len).sum::<usize>() <= MAX_TABLE_NAME_BYTES)
+    }
+
+    /// Makes `transaction`, which writes `tables`, use the key, which was unused at `read_timestamp`.
+    pub fn claim_for_commit(
+        &self,
+        transaction: &mut Transaction,
+        read_timestamp: Timestamp,
+        tables: Option<Vec<String>>,
+    ) {
         transaction.allow_idempotency_key();
         for ReadTarget { collection, range, .. } in &self.targets {
             transaction.require_unchanged(collection, range.clone(), read_timestamp);
         }
-        self.write_record(transaction, true, read_timestamp);
+        self.write_record(transaction, true, read_timestamp, tables);
     }
 
     fn write_record(
@@ -232,6 +321,7 @@ impl IdempotencyKey {
         transaction: &mut Transaction,
         is_committed: bool,
         read_timestamp: Timestamp,
+        tables: Option<Vec<String>>,
     ) {
         let target = &self.targets[if is_committed { 0 } else { self.targets.len() - 1 }];
         let written_at = self.lease.client().estimate_timestamp();
@@ -242,6 +332,7 @@ impl IdempotencyKey {
             written_at,
             committed_at: None,
             attempt_id,
+            tables,
             is_superseded: false,
         };
         let value = serde_json::to_vec(&record).expect("a record has no map");
@@ -259,7 +350,7 @@ impl IdempotencyKey {
             }
             let abort = self.lease.read_then_write(&self.targets, |snapshot, transaction| {
                 if self.find_record(snapshot)?.is_none() {
-                    self.write_record(transaction, false, snapshot.timestamp());
+                    self.write_record(transaction, false, snapshot.timestamp(), None);
                 }
                 Ok(())
             });
