@@ -20,7 +20,7 @@ impl CollectionTimes {
         self.0[index].1 = self.0[index].1.max(timestamp);
     }
 
-    pub fn retain(&mut self, should_keep: impl Fn(CollectionId) -> bool) {
+    pub fn retain(&mut self, mut should_keep: impl FnMut(CollectionId) -> bool) {
         self.0.retain(|(collection, _)| should_keep(*collection));
     }
 

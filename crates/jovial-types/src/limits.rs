@@ -34,6 +34,8 @@ pub const MAX_PARTITION_METADATA_BYTES: usize = 16 << 20;
 pub const MAX_TENANT_HOLDS: usize = 2 << 20;
 /// The most holds in one partition.
 pub const MAX_PARTITION_HOLDS: usize = 4 << 20;
+/// The longest lag of a trailing hold.
+pub const MAX_HOLD_LAG: std::time::Duration = std::time::Duration::from_hours(30 * 24);
 /// The most outcomes of attempts that one partition keeps for a lease.
 pub const MAX_LEASE_OUTCOMES: usize = 1 << 20;
 /// The most uncommitted stages of a lease on one tenant's collections in one partition.

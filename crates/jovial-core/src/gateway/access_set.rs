@@ -159,6 +159,8 @@ impl<'a> AccessSet<'a> {
                 // These change only what the lease already has.
                 Mutation::DowngradeHolds { .. }
                 | Mutation::DowngradeHoldsUnlogged { .. }
+                | Mutation::DeclareLags { .. }
+                | Mutation::AdvanceHolds { .. }
                 | Mutation::ReleaseHolds { .. }
                 | Mutation::CancelAttempt { .. }
                 | Mutation::DropStage { .. } => Ok(()),

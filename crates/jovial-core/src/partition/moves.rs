@@ -207,6 +207,7 @@ impl Partition {
         }
         if !self.has_active_stage(collection) {
             self.frozen.insert(collection);
+            self.holds.end_trailing(collection);
             self.handovers.remove(&collection);
             effects.push(Effect::PlacementChanged(collection));
         }
@@ -231,6 +232,7 @@ impl Partition {
         let Some(state) = self.collections.get_mut(&collection) else { return };
         (state.export, state.move_count) = (Some(export), export.move_id);
         if self.frozen.insert(collection) {
+            self.holds.end_trailing(collection);
             let handover = Handover { started_at: self.closed, last_staged_write: Timestamp::MIN };
             self.handovers.insert(collection, handover);
             effects.push(Effect::PlacementChanged(collection));

@@ -1,6 +1,6 @@
 //! Appends, write handles, hold changes, metadata and staging. A refused mutation changes nothing.
 
-use jovial_proto::data::{Append, Attempt, GapProtection, Mutation, Outcome};
+use jovial_proto::data::{Append, Attempt, GapProtection, LagDeclaration, Mutation, Outcome};
 use jovial_proto::{CollectionTimes, Refusal};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
 
@@ -81,6 +81,18 @@ impl Partition {
         Outcome::Missing(absent)
     }
 
+    fn declare_lags(&mut self, id: HoldSetId, declaration: &LagDeclaration) -> Outcome {
+        let (frozen, collections) = (&self.frozen, &self.collections);
+        // Each rise of a hold on a dropped source must be checked against the drop.
+        let is_dropped_source =
+            |state: &Collection| state.kind == CollectionKind::Source && state.is_dropped();
+        self.holds.declare_lags(id, declaration, |collection| {
+            !frozen.contains(&collection)
+                && !collections.get(&collection).is_some_and(is_dropped_source)
+        });
+        self.downgrade_holds(id, &declaration.sinces, Durability::Logged)
+    }
+
     /// Takes a stamp, and refuses it unless it is below the lease token's expiry. This is the fence.
     pub(super) fn take_lease_stamp(&mut self, attempt: &Attempt) -> Result<Timestamp, Refusal> {
         let stamp = self.take_stamp();
@@ -110,10 +122,21 @@ impl Partition {
             | Mutation::DowngradeHoldsUnlogged { hold, sinces } => {
                 return Ok(self.downgrade_holds((lease, *hold), sinces, Durability::Logged));
             }
+            Mutation::DeclareLags { hold, declaration } => {
+                return Ok(self.declare_lags((lease, *hold), declaration));
+            }
+            Mutation::AdvanceHolds { hold, generation, frontier, exceptions } => {
+                let id = (lease, *hold);
+                return Ok(
+                    match self.holds.advance_frontier(id, *generation, *frontier, exceptions) {
+                        true => self.downgrade_holds(id, exceptions, Durability::Logged),
+                        false => Outcome::Undeclared,
+                    },
+                );
+            }
             Mutation::ReleaseHolds { hold, collections } => {
-                let (mut served, missing): (Vec<_>, _) =
+                let (served, missing): (Vec<_>, _) =
                     collections.iter().partition(|id| self.get_served(**id).is_ok());
-                served.sort_unstable();
                 self.holds.release_holds((lease, *hold), &served);
                 return Ok(Outcome::Missing(missing));
             }

@@ -198,6 +198,9 @@ impl Partition {
 
     fn drop_collection(&mut self, collection: CollectionId, effects: &mut Vec<Effect>) {
         let state = self.collections.get_mut(&collection).expect("a dropped collection exists");
+        if state.kind == CollectionKind::Source && !state.is_dropped() {
+            self.holds.end_trailing(collection);
+        }
         state.dropped_at.get_or_insert(self.closed);
         self.index_dropped_table(collection);
         effects.extend([Effect::PlacementChanged(collection), Effect::ReportChanged]);

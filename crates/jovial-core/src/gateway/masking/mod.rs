@@ -89,6 +89,8 @@ impl<'a> CollectionMask<'a> {
             // These need no access to a collection.
             Mutation::DowngradeHolds { .. }
             | Mutation::DowngradeHoldsUnlogged { .. }
+            | Mutation::DeclareLags { .. }
+            | Mutation::AdvanceHolds { .. }
             | Mutation::ReleaseHolds { .. }
             | Mutation::CancelAttempt { .. }
             | Mutation::DropStage { .. }
