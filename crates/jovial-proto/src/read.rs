@@ -1,5 +1,5 @@
 //! Paged reads. Each page is exact or refused, and the client asks for the next one at the same
-//! timestamp, so a large read takes bounded memory and survives a change of leader.
+//! timestamp, so a large read takes bounded memory and may continue on any replica.
 
 use std::time::Duration;
 
@@ -12,19 +12,41 @@ pub const PAGE_BYTES: usize = 256 << 10;
 /// How far ahead of the present a read of a source without its history version may be. It then waits
 /// for its time to pass, as a read of a table does.
 pub const MAX_UNVERSIONED_LEAD: Duration = Duration::from_secs(5);
+/// The longest that a replica lets any read wait.
+pub const MAX_READ_WAIT: Duration = Duration::from_secs(5);
+/// A client or a gateway whose latest reads of one partition are closer together than this spreads them
+/// over its replicas. A single one costs least at the leader, which needs no promise.
+pub const HOT_READ_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRequest {
     pub partition: GroupId,
     pub time: ReadTime,
     pub query: Query,
-    /// How long the leader waits for `time` to become readable before it answers `NotReady`.
-    /// The leader waits at most 5 s.
+    /// How long the replica waits for `time` to become readable before it answers `NotReady`, up to
+    /// `MAX_READ_WAIT`.
     pub max_wait: Duration,
+    /// `None` admits only the leader. Otherwise a follower may serve the read, once it has the entries
+    /// that are older than this. A page is exact whatever it lacks, but it could miss a refusal.
+    pub max_staleness: Option<Duration>,
+    /// Set in the long polls of one listen that are outstanding together. The replica answers them in
+    /// order, and starts each page where the previous one ended, if that is above `updates_after`.
+    pub listen_id: Option<u64>,
 }
 
 impl ReadRequest {
-    /// Returns whether the leader must close a floor first, which proves that it is not deposed.
+    /// Returns a request for the leader of `partition` that does not wait.
+    pub fn new(partition: GroupId, time: ReadTime, query: Query) -> Self {
+        let (max_wait, max_staleness, listen_id) = Default::default();
+        Self { partition, time, query, max_wait, max_staleness, listen_id }
+    }
+
+    /// Returns whether the request waits for an update, and reports progress after `max_wait`.
+    pub fn is_long_poll(&self) -> bool {
+        self.time == ReadTime::Freshest && self.query.updates_after.is_some()
+    }
+
+    /// Returns whether the replica must close a floor first, which proves that it is not stale.
     pub fn needs_floor(&self) -> bool {
         match self.time {
             ReadTime::Latest => true,
@@ -42,7 +64,7 @@ pub enum ReadTime {
     Latest,
     /// This time. Tables are closed on demand, up to the present.
     At(Timestamp),
-    /// The highest time that is readable in all targets. For `Query::updates_after`, the leader
+    /// The highest time that is readable in all targets. For `Query::updates_after`, the replica
     /// first waits until a target has a readable update, or else for `max_wait`, and then answers
     /// with whatever progress there is. The page's timestamp is never below `updates_after`.
     Freshest,
@@ -74,7 +96,7 @@ pub struct QueryOptions {
     /// same collections. The client turns it into the `history_version` of each target.
     #[serde(skip)]
     pub history_version: Option<u64>,
-    /// Lets a deposed leader serve `Freshest`, which saves a round trip. It is for a read that a
+    /// Lets a stale replica serve `Freshest`, which saves a round trip. It is for a read that a
     /// precondition validates.
     pub may_be_stale: bool,
     /// The read belongs to a listen, which ends at the drop of a target. Its polls deliver the
@@ -112,6 +134,15 @@ pub struct ReadPage {
     pub chunks: Vec<ReadChunk>,
     /// `None` on the last page.
     pub next: Option<Cursor>,
+    /// The `Query::updates_after` that was read, which a `ReadRequest::listen_id` may have raised.
+    pub updates_after: Option<Timestamp>,
+}
+
+impl ReadPage {
+    /// Returns the last page of `query` at `timestamp`, with no rows.
+    pub fn new(timestamp: Timestamp, query: &Query) -> Self {
+        Self { timestamp, updates_after: query.updates_after, ..Self::default() }
+    }
 }
 
 /// Rows of one target. In a snapshot, `timestamp` is that of the read.

@@ -235,8 +235,6 @@ impl Invariants {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use jovial_proto::read::{Query, QueryOptions, ReadTarget};
     use jovial_types::KeyRange;
 
@@ -277,14 +275,8 @@ mod tests {
             cursor: None,
             options: QueryOptions { is_listen, ..QueryOptions::default() },
         };
-        let (partition, max_wait) = (GroupId(2), Duration::ZERO);
         let mut invariants = Invariants::default();
-        invariants.record_request(&DataRequest::Read(ReadRequest {
-            partition,
-            time,
-            query,
-            max_wait,
-        }));
+        invariants.record_request(&DataRequest::Read(ReadRequest::new(GroupId(2), time, query)));
         invariants
     }
 

@@ -212,7 +212,7 @@ impl Engine {
             (*diff != 0 || keeps_zeros) && Some(position) > query.cursor.as_ref()
         };
         let mut rows = sums.into_iter().filter(is_selected).peekable();
-        let mut page = ReadPage { timestamp, ..ReadPage::default() };
+        let mut page = ReadPage::new(timestamp, query);
         for (position, diff) in rows.by_ref().take(row_limit) {
             let mut builder = RowsBuilder::default();
             builder.push(&position.key, &position.value, diff);

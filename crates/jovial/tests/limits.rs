@@ -151,10 +151,8 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
             let targets = vec![ReadTarget { collection, ..ReadTarget::default() }; count];
             let query = Query { targets, ..Query::default() };
             Request::Data(DataRequest::Read(ReadRequest {
-                partition,
-                time: ReadTime::Latest,
-                query,
                 max_wait: TIMEOUT,
+                ..ReadRequest::new(partition, ReadTime::Latest, query)
             }))
         }),
         ("preconditions", MAX_COMMIT_PRECONDITIONS, &|count, attempt| {

@@ -181,10 +181,8 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             is_derived: true,
         }),
         Request::Data(DataRequest::Read(ReadRequest {
-            partition,
-            time: ReadTime::Latest,
-            query,
             max_wait: Duration::from_secs(1),
+            ..ReadRequest::new(partition, ReadTime::Latest, query)
         })),
         Request::Data(DataRequest::Describe {
             partition,

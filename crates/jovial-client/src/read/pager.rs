@@ -20,8 +20,6 @@ use crate::{Client, Collection};
 
 /// How long the leader waits for a timestamp to become readable before the client asks again.
 const MAX_UPPER_WAIT: Duration = Duration::from_millis(500);
-/// The longest that a leader lets any read wait.
-const MAX_FLOOR_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Pager {
@@ -108,7 +106,13 @@ impl Pager {
         };
         let call = Call::new(self.partition, Effect::Query, deadline)
             .for_collection(&self.targets[0].1.collection);
-        (call, DataRequest::Read(ReadRequest { partition: self.partition, time, query, max_wait }))
+        (
+            call,
+            DataRequest::Read(ReadRequest {
+                max_wait,
+                ..ReadRequest::new(self.partition, time, query)
+            }),
+        )
     }
 
     /// Moves past `page`, and returns its chunks with the target indexes of the whole read.
@@ -229,7 +233,8 @@ pub(super) async fn request_page(
             && std::mem::replace(&mut is_resend, true)
             && read.needs_floor()
         {
-            read.max_wait = read.max_wait.saturating_mul(2).min(MAX_FLOOR_WAIT).max(read.max_wait);
+            read.max_wait =
+                read.max_wait.saturating_mul(2).min(read::MAX_READ_WAIT).max(read.max_wait);
         }
     };
     match client.router().call(call, request, extend_wait).await {
@@ -264,8 +269,8 @@ mod tests {
         };
         pager.apply_page(ReadPage {
             timestamp: Timestamp(90),
-            chunks: Vec::new(),
             next: Some(cursor),
+            ..ReadPage::default()
         });
         targets[2].collection.set_partition(GroupId(3));
         let pagers = pager.regroup();

@@ -75,12 +75,11 @@ mod tests {
             shard: None,
             history_version: None,
         }];
-        let request = Request::Data(DataRequest::Read(ReadRequest {
-            partition: GroupId(2),
-            time: ReadTime::Latest,
-            query: Query { targets, ..Query::default() },
-            max_wait: std::time::Duration::ZERO,
-        }));
+        let request = Request::Data(DataRequest::Read(ReadRequest::new(
+            GroupId(2),
+            ReadTime::Latest,
+            Query { targets, ..Query::default() },
+        )));
         for target_index in 0..2 {
             let chunk = ReadChunk { target_index, timestamp: Timestamp(1), rows: Rows::default() };
             let page = ReadPage { chunks: vec![chunk], ..ReadPage::default() };

@@ -10,22 +10,28 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 
 use super::leader::Leader;
 use super::outbox::Outgoing;
+use super::reads::Reads;
 use super::{DataMessage, DataPlane, create_context};
 use crate::frontier::Announcer;
 use crate::partition::{Applied, Command, Decision, Effect, Entry, Partition, TransactionId, Vote};
+use crate::replica::Position;
 use crate::storage::StorageCommand;
 use crate::{Monotonic, Now, Output};
 
 pub struct PartitionReplica {
     pub state: Partition,
     pub applied_index: u64,
+    /// The term of that entry, or 0 if it is that of a checkpoint.
+    pub applied_term: u64,
     pub announcer: Announcer,
+    pub reads: Reads,
     pub leader: Option<Leader>,
 }
 
 impl PartitionReplica {
     pub fn new(state: Partition, applied_index: u64) -> Self {
-        Self { state, applied_index, announcer: Announcer::default(), leader: None }
+        let (announcer, reads) = Default::default();
+        Self { state, applied_index, applied_term: 0, announcer, reads, leader: None }
     }
 
     /// Returns the highest published timestamp at or below which no further command takes a stamp.
@@ -37,6 +43,7 @@ impl PartitionReplica {
     }
 
     fn handle_effect(&mut self, group: GroupId, effect: Effect, outputs: &mut Vec<Output>) {
+        self.reads.handle_effect(&effect);
         match effect {
             Effect::Storage(command) => {
                 if let (Some(leader), StorageCommand::Write { collection, rows, .. }) =
@@ -66,12 +73,12 @@ impl DataPlane {
     pub(super) fn apply_entry(
         &mut self,
         now: Now,
-        (group, index): (GroupId, u64),
+        (group, Position { term, index }): (GroupId, Position),
         data: &Bytes,
         outputs: &mut Vec<Output>,
     ) {
         let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
-        replica.applied_index = index;
+        (replica.applied_index, replica.applied_term) = (index, term);
         let (entry, responders) = match &mut replica.leader {
             Some(leader) => leader.proposals.take_committed(index),
             None => (Entry::decode(data), Vec::new()),

@@ -27,7 +27,7 @@ impl DataPlane {
         if now.monotonic >= deadline {
             return Err(Rejection::create_expired());
         }
-        let request = match self.build_ticket(caller, &request, deadline) {
+        let request = match self.build_ticket(now, caller, &request, deadline) {
             Some(ticket) => self.queue.submit_request(now.monotonic, (caller, request), ticket),
             None => Some(request),
         };
@@ -37,6 +37,7 @@ impl DataPlane {
     /// Returns `None` if `request` is free, or has no leader to take credits from.
     fn build_ticket(
         &self,
+        now: Now,
         caller: Caller,
         request: &DataRequest,
         deadline: Monotonic,
@@ -50,7 +51,8 @@ impl DataPlane {
                     ticket.add_cost(self.find_leader_node(part.partition)?, get_part_cost(part));
                 }
             }
-            _ => ticket.add_cost(self.find_leader_node(partition)?, charge.cost),
+            _ => ticket
+                .add_cost(self.find_serving_node(now, (caller, partition), request)?, charge.cost),
         }
         Some(ticket)
     }

@@ -14,6 +14,7 @@ use crate::{Caller, Monotonic};
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
 pub enum Waiter {
     Request(Caller, DataRequest),
     /// With the node that asks for the vote.
@@ -58,7 +59,7 @@ impl FloorQueue {
         let is_ready =
             |queued: &mut Queued| timeline.is_witnessed(queued.batch.as_ref(), queued.ticket);
         let ready = self.queues.values_mut().find_map(|queue| queue.pop_front_if(is_ready))?;
-        Some((ready.waiter, timeline.get_lowest_floor(ready.local_floor)))
+        Some((ready.waiter, timeline.get_lowest_floor(ready.ticket, ready.local_floor)))
     }
 
     /// Asks for reports itself once those that a gateway asked for are overdue. Returns the latest

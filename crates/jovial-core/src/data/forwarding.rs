@@ -1,4 +1,4 @@
-//! The gateway's side of a request that another node's leader serves.
+//! The gateway's side of a request that another node serves.
 //!
 //! A request is forwarded once, and answered with its partition's reply or with `Unknown`. The client
 //! sends it again, so every answer keeps its meaning.
@@ -28,7 +28,9 @@ const MAX_POLL_WAIT: Duration = Duration::from_secs(5);
 struct Forwarded {
     caller: Caller,
     partition: GroupId,
+    /// Where it went, which is a follower if `is_for_follower`.
     leader: NodeId,
+    is_for_follower: bool,
     sent_at: Monotonic,
     probe_at: Monotonic,
     deadline: Monotonic,
@@ -111,7 +113,17 @@ impl DataPlane {
         }
         let request_id = self.forwarded.last_request_id.wrapping_add(1);
         self.forwarded.last_request_id = request_id;
-        let forwarded = Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline };
+        let is_for_follower = matches!(request, DataRequest::Read(_))
+            && self.find_leader_node(partition) != Some(leader);
+        let forwarded = Forwarded {
+            caller,
+            partition,
+            leader,
+            is_for_follower,
+            sent_at: now,
+            probe_at,
+            deadline,
+        };
         self.forwarded.pending.insert(request_id, forwarded);
         if let Some(id) = get_logged_attempt(&request) {
             self.watch_attempt(now, (partition, leader), id, request_id);
@@ -186,12 +198,16 @@ impl DataPlane {
                 *leaders.entry(partition).or_insert_with(|| self.find_leader_node(partition));
             // A leader that hands over still answers, and its answers are definite.
             let is_abandoned = leader != Some(request.leader)
-                && (now >= request.probe_at || !self.is_reachable(request.leader));
+                && ((now >= request.probe_at && !request.is_for_follower)
+                    || !self.is_reachable(request.leader));
             if is_abandoned || now >= request.deadline {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;
             }
-            if now >= request.probe_at && self.replicas.get_leader(partition).is_none() {
+            if now >= request.probe_at
+                && !request.is_for_follower
+                && self.replicas.get_leader(partition).is_none()
+            {
                 request.probe_at = now + (now - sent_at).min(MAX_PROBE_INTERVAL);
                 probed.insert(partition);
             }

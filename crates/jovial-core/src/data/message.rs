@@ -5,6 +5,7 @@ use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::reads::ReadMessage;
 use crate::ConnectionId;
 use crate::frontier::MirrorMessage;
 use crate::gateway::{Grant, WriteCharge};
@@ -23,7 +24,7 @@ pub enum DataMessage {
         partition: GroupId,
         response: PartitionResponse,
     },
-    /// A client's request, from its gateway to its leader.
+    /// A client's request, from its gateway to its leader, or to a follower if it is a read.
     Forward(Box<Forward>),
     /// The answer to the `Forward` with this `request_id`.
     Reply {
@@ -53,6 +54,11 @@ pub enum DataMessage {
         sent_at: Timestamp,
         charges: Vec<WriteCharge>,
     },
+    /// Between a follower of `partition` and its leader.
+    Read {
+        partition: GroupId,
+        message: ReadMessage,
+    },
 }
 
 impl DataMessage {
@@ -60,6 +66,7 @@ impl DataMessage {
         match self {
             Self::Request { request: PartitionRequest::Settle(_), .. }
             | Self::Response { response: PartitionResponse::DecisionLogged(_), .. }
+            | Self::Read { message: ReadMessage::HasListens, .. }
             | Self::Grant(_) => true,
             Self::Mirror(message) => message.is_deferrable(),
             _ => false,

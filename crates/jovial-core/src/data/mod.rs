@@ -19,6 +19,7 @@ mod message;
 mod mirroring;
 mod outbox;
 mod peers;
+mod reads;
 mod requests;
 mod router;
 mod validation;
@@ -38,6 +39,7 @@ use self::forwarding::ForwardedRequests;
 use self::leader::{Context, Exports, Leader};
 pub use self::message::{DataMessage, Forward, PartitionRequest, PartitionResponse, Pull};
 use self::outbox::{Outbox, Outgoing};
+use self::reads::ReadRouting;
 use self::router::Router;
 pub use self::validation::validate_request;
 use self::watches::Watches;
@@ -47,7 +49,7 @@ use crate::control::{
 use crate::frontier::Mirror;
 use crate::gateway::{AdmissionLimits, Deferral, GatewayQueue, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
-use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState, Trust};
+use crate::replica::{NodeConfig, Position, ReplicaEvent, ReplicaHost, RestoredState, Trust};
 use crate::routing::Routes;
 use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
 use crate::{ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
@@ -87,6 +89,7 @@ pub struct DataPlane {
     votes: VoteTable,
     mirror: Mirror,
     router: Router,
+    read_routing: ReadRouting,
     routes: Routes,
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
@@ -140,6 +143,7 @@ impl DataPlane {
             votes: VoteTable::default(),
             mirror: Mirror::new(config.node, config.seed),
             router: Router::default(),
+            read_routing: ReadRouting::default(),
             routes: Routes::new(config, PlaneKind::Data, now.monotonic),
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
@@ -248,13 +252,14 @@ impl DataPlane {
         match event {
             ReplicaEvent::Restored { group, index, state } => {
                 self.resign_leader(now, group, outputs);
+                self.abandon_reads(now, group, outputs);
                 let state =
                     state.map_or_else(Partition::default, |state| Partition::decode(&state));
                 self.partitions.insert(group, PartitionReplica::new(state, index));
                 self.mirror.restart_subscriptions(group);
             }
-            ReplicaEvent::Committed { group, index, data, .. } => {
-                self.apply_entry(now, (group, index), &data, outputs)
+            ReplicaEvent::Committed { group, index, term, data } => {
+                self.apply_entry(now, (group, Position { term, index }), &data, outputs)
             }
             ReplicaEvent::LeaderReady { group, term } => {
                 let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
@@ -279,6 +284,7 @@ impl DataPlane {
             }
             ReplicaEvent::Removed { group } => {
                 self.resign_leader(now, group, outputs);
+                self.abandon_reads(now, group, outputs);
                 self.partitions.remove(&group);
             }
             ReplicaEvent::ReadReady { .. } => unreachable!("the data plane requests no read index"),
@@ -289,7 +295,7 @@ impl DataPlane {
         if let Some(leader) =
             self.partitions.get_mut(&group).and_then(|replica| replica.leader.take())
         {
-            let successor = self.replicas.get_leader(group).filter(|node| *node != self.node);
+            let successor = self.get_other_leader(group);
             leader
                 .resign(&mut create_context(now, &self.link, &mut self.outbox, outputs), successor);
         }
@@ -310,7 +316,7 @@ impl DataPlane {
             }
         }
         let mut deadline = Monotonic::MAX;
-        for (id, PartitionReplica { state, applied_index, leader, .. }) in &mut self.partitions {
+        for (id, PartitionReplica { state, leader, reads, .. }) in &mut self.partitions {
             let Some(leader) = leader else { continue };
             leader.catalog_sync.follow_catalog(
                 *id,
@@ -321,7 +327,8 @@ impl DataPlane {
             );
             leader.proposals.follow_floor(self.link.timeline_mut());
             let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
-            deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
+            let has_listens = reads.has_listens(now.monotonic);
+            deadline = deadline.min(leader.poll(&mut context, state, has_listens, &self.link));
             let propose = |entry| self.replicas.propose(*id, entry).ok();
             let (stamp, awaited) = leader.proposals.propose_entries(&mut context, state, propose);
             if let Some(stamp) = stamp {
@@ -490,7 +497,9 @@ impl Plane for DataPlane {
             }
             let hedge_at = self.floor_queue.hedge_reports(now.monotonic, self.link.timeline_mut());
             while self.flush_outbox(now, outputs) {}
+            let read_deadline = self.serve_reads(now, outputs);
             let leader_deadline = self.poll_leaders(now, outputs);
+            self.send_promises(now);
             let announcer_deadline = self.announce_frontiers(now.monotonic, outputs);
             let mut has_work = self.flush_outbox(now, outputs);
             if now.monotonic >= self.next_report_at {
@@ -515,6 +524,7 @@ impl Plane for DataPlane {
                 self.deferral.get_deadline().map_or(Monotonic::MAX, |(deadline, _)| deadline),
                 self.queue.get_deadline(),
                 replica_deadline,
+                read_deadline,
                 leader_deadline,
                 announcer_deadline,
                 hedge_at.unwrap_or(Monotonic::MAX),

@@ -44,6 +44,9 @@ impl DataPlane {
             DataMessage::ClientDisconnected(connection) => {
                 self.cancel_reservations((Some(from), connection))
             }
+            DataMessage::Read { partition, message } => {
+                self.handle_read_message(now, (from, partition), message)
+            }
             DataMessage::Grant(grant) => self.queue.set_grant(now.monotonic, from, grant),
             DataMessage::Mirror(message) => {
                 self.handle_mirror_message(now.monotonic, from, message, outputs)

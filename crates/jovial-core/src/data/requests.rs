@@ -159,10 +159,11 @@ impl DataPlane {
         let Some(partition) = get_partition(&request) else {
             return self.admit_request(now, (caller, Monotonic::MAX), None, request);
         };
-        let Some(leader) = self.find_leader_node(partition) else {
+        let Some(leader) = self.find_serving_node(now, (caller, partition), &request) else {
             self.probe_partition(now.monotonic, partition);
             return Err(Rejection::NotLeader { group: partition, leader: None });
         };
+        self.read_routing.record_request(now.monotonic, &request);
         if self.deferral.should_defer(now.monotonic, caller, &request) {
             self.deferral.hold_request(now.monotonic, leader, caller, request);
             return Ok(());
@@ -224,7 +225,7 @@ impl DataPlane {
         }
     }
 
-    /// Handles a request that `gateway` has authorized. It is never forwarded again.
+    /// Handles a request that `gateway` has authorized. Only a read is forwarded again, to the leader.
     pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
         let Forward { connection, request_id, batch, is_deferred, timeout_ms, request } = forward;
         let deadline = now.monotonic + Duration::from_millis(timeout_ms.into());
@@ -257,7 +258,13 @@ impl DataPlane {
         batch: Option<Batch>,
         request: DataRequest,
     ) -> Result<(), Rejection> {
-        if let Some(partition) = get_partition(&request) {
+        if let DataRequest::Read(read) = &request
+            && read.needs_floor()
+        {
+            self.prepare_latest_read(read.partition);
+        }
+        let needs_leader = !matches!(&request, DataRequest::Read(it) if it.max_staleness.is_some());
+        if let Some(partition) = get_partition(&request).filter(|_| needs_leader) {
             if let Err(rejection) = self.get_leader(partition) {
                 // This node may be the preferred leader, or the previous one.
                 self.probe_partition(now.monotonic, partition);
@@ -397,8 +404,9 @@ impl DataPlane {
                 let is_deferred = self.deferral.deferred_callers.remove(&caller);
                 let may_skip_log = matches!(&mutation, Mutation::DowngradeHoldsUnlogged { sinces, .. }
                     if self.partitions.get(&partition).is_some_and(|it| it.state.is_below_source_uppers(sinces)));
+                let is_awaited = matches!(&mutation, Mutation::Append(append)
+                    if self.partitions.get(&partition).is_some_and(|it| it.reads.has_parked_on(append.collection)));
                 let leader = self.get_leader(partition)?;
-                let is_awaited = matches!(&mutation, Mutation::Append(append) if leader.reads.has_parked_on(append.collection));
                 let (command, responder) = match mutation {
                     Mutation::DowngradeHoldsUnlogged { hold, sinces } if may_skip_log => (
                         Command::AdmitDowngrade(attempt),
@@ -416,14 +424,11 @@ impl DataPlane {
                     leader.proposals.submit_command(command, responder);
                 }
             }
-            DataRequest::Read(read) => {
-                let leader = self.get_leader(read.partition)?;
-                leader.count_operation(read.query.targets[0].collection);
-                leader.reads.add_read(now.monotonic, caller, read, floor);
-            }
+            DataRequest::Read(read) => self.add_read(now, caller, read, floor),
             DataRequest::AwaitReader { partition, source, above, max_wait } => {
-                let reads = &mut self.get_leader(partition)?.reads;
-                reads.add_writer(now.monotonic, caller, source, above, max_wait);
+                self.get_leader(partition)?;
+                let replica = self.partitions.get_mut(&partition).expect("a leader has a replica");
+                replica.reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
             DataRequest::Describe {
                 partition,

@@ -116,6 +116,12 @@ impl Replica {
             && !matches!(self.repair.replay, Replay::Starting { .. })
     }
 
+    /// Returns whether the storage engine has the data of the state machine. It reads a collection
+    /// that a snapshot lacks, or that was destroyed, as empty.
+    pub fn has_readable_data(&self) -> bool {
+        self.is_running() && self.restored_event.is_none() && !self.raft.core.is_corrupt()
+    }
+
     fn get_ready_leader(&mut self) -> Result<(&mut Leader, &mut RaftCore), NotLeader> {
         match &mut self.raft.role {
             Role::Leader(leader) if leader.is_ready() => Ok((leader, &mut self.raft.core)),

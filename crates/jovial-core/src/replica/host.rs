@@ -412,6 +412,15 @@ impl ReplicaHost {
         self.replicas.by_group.get(&group)?.raft.get_leader()
     }
 
+    /// Returns the leader of `group` and its term, if the local replica follows it and may serve reads:
+    /// it is trusted, its node is healthy, and the storage engine has exactly the delivered entries.
+    pub fn get_followed_leader(&self, group: GroupId) -> Option<(NodeId, u64)> {
+        let replica = self.replicas.by_group.get(&group).filter(|it| it.has_readable_data())?;
+        let leader = replica.raft.get_leader().filter(|node| *node != self.node_state.node)?;
+        let core = &replica.raft.core;
+        (core.is_trusted() && self.node_state.is_healthy()).then_some((leader, core.term))
+    }
+
     /// Returns `false` if `node` is suspected: its connection closed, it is silent, or it does not hear this node.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.node_state.is_reachable(node)

@@ -128,6 +128,12 @@ impl Routes {
         self.links.get(&node).is_some_and(|link| link.monitor.get_detour().is_some())
     }
 
+    /// Returns whether the path to `node` is so slow that a near node would be a better detour.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        let now = self.clock.running_time();
+        self.links.get(&node).is_some_and(|link| link.monitor.is_slower_than(now, Duration::ZERO))
+    }
+
     /// Returns whether no path to `node` works.
     pub fn is_unreachable(&self, node: NodeId) -> bool {
         self.is_suspected(node) && !self.has_detour(node)

@@ -172,10 +172,15 @@ impl TimelineClient {
         self.replica.get_exact_value(self.view.generation).unwrap_or(Timestamp::MAX)
     }
 
-    /// Returns the floor of a witnessed request, without the stamps that this node has taken since
-    /// `get_local_floor` returned `local_floor`. A read at it need not wait for their entries.
-    pub(crate) fn get_lowest_floor(&self, local_floor: Timestamp) -> Timestamp {
-        self.view.remote_floor.max(local_floor).min(self.view.floor)
+    /// Returns the floor of a witnessed request that got `ticket` and `local_floor` on its arrival, without
+    /// the stamps that this node or a near one has taken since. A read at it need not wait for their entries.
+    pub(crate) fn get_lowest_floor(
+        &self,
+        ticket: FloorTicket,
+        local_floor: Timestamp,
+    ) -> Timestamp {
+        let floor = self.view.remote_floor.max(local_floor).min(self.view.floor);
+        self.view.get_first_floor(ticket.0).map_or(floor, |first_floor| first_floor.min(floor))
     }
 
     /// Raises `published` to `timestamp`, as soon as the ceiling and a majority allow.

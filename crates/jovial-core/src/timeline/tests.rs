@@ -224,11 +224,11 @@ fn read_every_published_value_under_faults() {
             }
             network.change_generation(0.002);
             network.step(Duration::from_millis(10));
-            for (node, _, _, local_floor, expected) in reads.extract_if(.., |read| {
+            for (node, _, ticket, local_floor, expected) in reads.extract_if(.., |read| {
                 network.nodes[read.0].client.is_witnessed(read.1.as_ref(), read.2)
             }) {
                 assert!(
-                    network.nodes[node].client.get_lowest_floor(local_floor) >= expected,
+                    network.nodes[node].client.get_lowest_floor(ticket, local_floor) >= expected,
                     "seed={seed}"
                 );
                 read_count += 1;

@@ -1,6 +1,7 @@
 //! Derives floors and the published timestamp from the reports of one generation's replicas.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use jovial_types::{NodeId, Timestamp};
@@ -11,6 +12,8 @@ use crate::Monotonic;
 
 /// The most replicas in a generation.
 const MAX_REPLICAS: usize = 7;
+/// An older batch gets the floor of a later one.
+const MAX_COVERING_VALUE_COUNT: usize = 256;
 /// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
 const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 1024;
 
@@ -20,7 +23,9 @@ pub(super) struct ReplicaProgress {
     pub node: NodeId,
     /// The latest own batch in a report whose estimate, if it has one, the floor covers.
     pub covered_number: u64,
-    /// The same for each other origin.
+    /// The latest reports that raised `covered_number`, each as that number and its value or its estimate.
+    covering_values: VecDeque<(u64, Timestamp)>,
+    /// Like `covered_number`, for each other origin.
     covered_batches: FxHashMap<NodeId, Batch>,
     /// The latest own batch in a report with an estimate above the floor, and that estimate.
     estimated: (u64, Timestamp),
@@ -48,6 +53,17 @@ impl ReplicaProgress {
     pub fn record_request(&mut self, now: Monotonic, number: u64, value: Timestamp) {
         self.requested = (number, value, now);
         self.unanswered.get_or_insert((number, now));
+    }
+
+    fn record_coverage(&mut self, number: u64, report: &Report) {
+        if number > self.covered_number {
+            if self.covering_values.len() == MAX_COVERING_VALUE_COUNT {
+                self.covering_values.pop_front();
+            }
+            let value = report.value.max(report.estimate.unwrap_or_default());
+            self.covering_values.push_back((number, value));
+            self.covered_number = number;
+        }
     }
 
     /// Returns the lowest round-trip time, if the report of `number` gave a sample.
@@ -123,6 +139,16 @@ impl TimelineView {
             || self.replicas.iter().filter(is_witness).count() >= self.get_majority()
     }
 
+    /// Returns the floor of the own batch `number` from the lowest majority of its first reports. A near
+    /// replica's later reports are ahead of what a distant leader can have closed.
+    pub fn get_first_floor(&self, number: u64) -> Option<Timestamp> {
+        let first_values = self.replicas.iter().filter_map(|replica| {
+            let index = replica.covering_values.partition_point(|(covered, _)| *covered < number);
+            replica.covering_values.get(index).map(|(_, value)| Reverse(*value))
+        });
+        get_majority_value(first_values, self.get_majority()).map(|Reverse(floor)| floor)
+    }
+
     /// `own` is this origin's latest batch. Returns the replica's lowest round-trip time if the
     /// report answers a request.
     pub fn record_report(
@@ -146,7 +172,7 @@ impl TimelineView {
                 round_trip = replica.record_round_trip(now, batch.number).or(round_trip);
                 match estimate {
                     Some(bound) => replica.estimated = replica.estimated.max((batch.number, bound)),
-                    None => replica.covered_number = replica.covered_number.max(batch.number),
+                    None => replica.record_coverage(batch.number, report),
                 }
             } else if estimate.is_none() {
                 let covered = replica.covered_batches.entry(batch.node).or_insert(*batch);

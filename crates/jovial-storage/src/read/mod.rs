@@ -89,8 +89,8 @@ impl PinnedRead {
     pub fn read_page(self) -> jovial_types::Result<ReadPage> {
         let data = self.data?;
         let generation = data.generation;
-        let mut page =
-            PageBuilder::new(&self.shared.store.tuning, self.timestamp, self.can_split_counts);
+        let page = ReadPage::new(self.timestamp, &self.query);
+        let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
         let result = match self.query.updates_after {
             None => read_contents(data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),

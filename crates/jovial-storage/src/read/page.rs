@@ -23,8 +23,7 @@ pub(super) struct PageBuilder<'a> {
 }
 
 impl<'a> PageBuilder<'a> {
-    pub fn new(tuning: &'a Tuning, timestamp: Timestamp, can_split_counts: bool) -> Self {
-        let page = ReadPage { timestamp, ..ReadPage::default() };
+    pub fn new(tuning: &'a Tuning, page: ReadPage, can_split_counts: bool) -> Self {
         Self { tuning, page, chunk: None, byte_count: 0, scanned_bytes: 0, can_split_counts }
     }
 

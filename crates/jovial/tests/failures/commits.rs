@@ -350,12 +350,14 @@ async fn refuse_freshest_read_of_dropped_table_on_deposed_leader() {
 
     let targets = vec![read::ReadTarget { collection: tables[0].id(), ..Default::default() }];
     let query = read::Query { targets, ..Default::default() };
-    let read =
-        read::ReadRequest { partition, time: ReadTime::Freshest, query, max_wait: Duration::ZERO };
-    let request = jovial_proto::Request::Data(DataRequest::Read(read));
-    let answer =
-        store.cluster.admin().send_request(&store.cluster.addresses()[leader], request).await;
-    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+    let read = read::ReadRequest::new(partition, ReadTime::Freshest, query);
+    for max_staleness in [None, Some(Duration::MAX)] {
+        let read = read::ReadRequest { max_staleness, ..read.clone() };
+        let request = jovial_proto::Request::Data(DataRequest::Read(read));
+        let answer =
+            store.cluster.admin().send_request(&store.cluster.addresses()[leader], request).await;
+        assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,6 @@ mod export_backlog;
 mod losses;
 mod moves;
 mod proposals;
-mod reads;
 mod state_limits;
 
 use std::cmp::Reverse;
@@ -24,7 +23,6 @@ pub use self::moves::Exports;
 use self::moves::Imports;
 use self::proposals::Proposals;
 pub use self::proposals::Responder;
-use self::reads::Reads;
 pub use self::state_limits::StateLimits;
 use super::outbox::Outbox;
 use crate::catalog::CatalogView;
@@ -34,7 +32,7 @@ use crate::transaction::RecoveryTimer;
 use crate::{Monotonic, Output};
 
 /// How often an idle partition's table uppers advance.
-const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(400);
+pub const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// The same while a listen waits, since a view's freshness depends on its slowest input.
 const LISTEN_TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How often sinces advance and released leases are looked for.
@@ -61,7 +59,6 @@ pub struct Leader {
     id: GroupId,
     pub term: u64,
     pub proposals: Proposals,
-    pub reads: Reads,
     pub catalog_sync: CatalogSync,
     pub imports: Imports,
     pub export_backlogs: ExportBacklogs,
@@ -84,7 +81,6 @@ impl Leader {
             id,
             term,
             proposals: Proposals::new(partition.closed(), term),
-            reads: Reads::default(),
             catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
             export_backlogs: ExportBacklogs::default(),
@@ -133,16 +129,9 @@ impl Leader {
                     collection,
                     rows,
                 );
-                self.reads.wake_readers(collection);
                 self.count_operation(collection);
             }
-            Effect::Appended(collection) => {
-                self.reads.wake_readers(collection);
-                self.count_operation(collection);
-            }
-            Effect::PlacementChanged(collection) => {
-                self.reads.wake_readers(collection);
-            }
+            Effect::Appended(collection) => self.count_operation(collection),
             Effect::Removed(collection) => {
                 self.catalog_sync.removed.entry(collection).or_insert(partition.closed());
                 self.report_timestamp = Some(partition.closed());
@@ -152,25 +141,18 @@ impl Leader {
                 (self.has_finished_work, self.report_timestamp) = (true, Some(partition.closed()))
             }
             Effect::Decided => self.proposals.retry_blocked(),
-            Effect::SincesAdvanced | Effect::Storage(_) => {}
+            Effect::PlacementChanged(_) | Effect::SincesAdvanced | Effect::Storage(_) => {}
         }
     }
 
-    /// Serves reads and queries, and submits periodic commands. `version` is the applied
-    /// log index. Returns the latest time for the next call.
+    /// Serves queries, and submits periodic commands. Returns the latest time for the next call.
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
         partition: &Partition,
-        version: u64,
+        has_listens: bool,
         link: &ControlLink,
     ) -> Monotonic {
-        let closed = self.proposals.get_revealed_closed(partition, context.published);
-        if !partition.has_unmarked_loss(self.term) {
-            let required_closed =
-                self.reads.serve_reads(context, self.id, partition, version, closed);
-            self.proposals.close_timestamp(required_closed);
-        }
         self.catalog_sync.published = context.published;
         self.has_finished_work |=
             self.report_timestamp.take_if(|it| *it <= context.published).is_some();
@@ -180,8 +162,7 @@ impl Leader {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;
             self.submit_maintenance(context, partition, link);
         }
-        let tick_interval =
-            if self.reads.has_parked() { LISTEN_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+        let tick_interval = if has_listens { LISTEN_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
         let mut tick_at = self.proposals.last_proposed_at + tick_interval;
         if context.now >= tick_at {
             self.proposals.require_stamp(context.current_timestamp);
@@ -191,7 +172,7 @@ impl Leader {
             true => None,
             false => self.imports.pull_pages(context, partition),
         };
-        let deadlines = [pull_at, self.reads.get_deadline(), description_deadline];
+        let deadlines = [pull_at, description_deadline];
         deadlines.into_iter().flatten().fold(tick_at.min(self.next_maintenance_at), Monotonic::min)
     }
 
@@ -250,7 +231,7 @@ impl Leader {
 
     /// Answers everything that waits on this leader. `successor` is a hint for the callers.
     pub fn resign(mut self, context: &mut Context<'_>, successor: Option<NodeId>) {
-        for caller in self.reads.into_callers().chain(self.catalog_sync.take_waiting_callers()) {
+        for caller in self.catalog_sync.take_waiting_callers() {
             context
                 .outbox
                 .reject(caller, Rejection::NotLeader { group: self.id, leader: successor });

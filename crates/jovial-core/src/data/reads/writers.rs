@@ -40,6 +40,10 @@ impl WaitingWriters {
         self.by_source.insert(key, writer);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_source.is_empty()
+    }
+
     pub fn get_deadline(&self) -> Option<Monotonic> {
         self.by_deadline.first().map(|(deadline, _)| *deadline)
     }
