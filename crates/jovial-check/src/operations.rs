@@ -65,6 +65,7 @@ impl Operation<'_> {
             | Call::Append { lease, .. }
             | Call::AcquireHolds { lease, .. }
             | Call::DowngradeHolds { lease, .. }
+            | Call::AdvanceHolds { lease, .. }
             | Call::ReleaseHolds { lease, .. } => Some(lease),
             _ => None,
         }
@@ -130,7 +131,10 @@ impl Process {
 
     fn add_call(&mut self, call_time: u64, call_id: CallId, mut call: Call) {
         self.has_holds |= matches!(call, Call::AcquireHolds { .. });
-        if let Call::DowngradeHolds { sinces, .. } = &mut call {
+        if let Call::DowngradeHolds { sinces, .. }
+        | Call::AdvanceHolds { limits: sinces, .. }
+        | Call::SetHoldLags { lags: sinces, .. } = &mut call
+        {
             *sinces = CollectionTimes::default();
         }
         let reply = Reply::Failed(Failure::Indeterminate);
@@ -186,6 +190,7 @@ fn is_reply_to(call: &Call, reply: &Reply) -> bool {
         | (
             Call::Append { .. }
             | Call::DowngradeHolds { .. }
+            | Call::AdvanceHolds { .. }
             | Call::ReleaseHolds { .. }
             | Call::DropCollection { .. }
             | Call::EndLease { .. },

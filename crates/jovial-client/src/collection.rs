@@ -351,7 +351,7 @@ impl Client {
 }
 
 /// Backs off if the catalog still places every collection on the partition that refused it.
-async fn wait_unless_moved(
+pub(crate) async fn wait_unless_moved(
     collections: &[(&Collection, GroupId)],
     backoff: &Backoff,
     deadline: Instant,

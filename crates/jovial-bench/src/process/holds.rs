@@ -1,12 +1,14 @@
-//! The holds of one controller epoch. Each trails its own collection's upper by its own lag.
+//! The holds of one controller epoch. Each has its own lag.
+//!
+//! An *explicit* controller downgrades each hold to its collection's upper less the lag. The others
+//! declare the lags, and advance to the highest of their uppers. They leave a hold at its own upper
+//! less the lag if it would otherwise become unreadable.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_check::history::{Call, CallId, Reply};
-use jovial_client::{
-    Collection, CollectionId, FrontierWatch, HoldMode, Lease, ReadHold, Result, Timestamp,
-};
+use jovial_client::{Collection, FrontierWatch, HoldMode, Lease, ReadHold, Result, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -18,7 +20,9 @@ pub struct HeldCollections {
     pub numbers: Vec<u32>,
     pub handles: Vec<Collection>,
     lags: Vec<Duration>,
-    indexes: FxHashMap<CollectionId, usize>,
+    /// The indexes in order of collection id, which is that of the library's passes.
+    id_order: Vec<usize>,
+    is_explicit: bool,
     pub watch: FrontierWatch,
 }
 
@@ -27,12 +31,18 @@ impl HeldCollections {
     pub fn new(context: &Context, collections: &Collections, numbers: Vec<u32>) -> Self {
         let handles: Vec<Collection> = numbers.iter().map(|n| collections[*n].clone()).collect();
         let (lag_ms, mut rng) = (context.workload().holds.lag_ms, context.create_rng("lags"));
+        let mut id_order = Vec::from_iter(0..handles.len());
+        id_order.sort_unstable_by_key(|index| handles[*index].id());
+        let count_explicit =
+            |count: u32| (f64::from(count) * context.workload().holds.explicit_fraction).ceil();
         Self {
+            is_explicit: count_explicit(context.slot.index + 1)
+                > count_explicit(context.slot.index),
             lags: numbers
                 .iter()
                 .map(|_| Duration::from_millis(lag_ms.sample(&mut rng).into()))
                 .collect(),
-            indexes: handles.iter().map(Collection::id).zip(0..).collect(),
+            id_order,
             watch: context.client.watch_frontiers(&handles, Default::default()),
             numbers,
             handles,
@@ -90,6 +100,13 @@ impl Holds {
         let call = Call::AcquireHolds { lease: lease.id().0, hold: set };
         let acquisition = lease.acquire_holds(&requested, HoldMode::AtLeast);
         let handle = context.history.record(call, acquisition, build_reply).await?;
+        if !held.is_explicit {
+            let lags = held.numbers.iter().zip(&held.lags);
+            let lags = lags.map(|(number, lag)| (*number, lag.as_micros() as u64)).collect();
+            context.history.record_call(Call::SetHoldLags { hold: set, lags });
+            handle
+                .set_lags(&Vec::from_iter(held.handles.iter().cloned().zip(held.lags.clone())))?;
+        }
         let (lease, hold_count) = (lease.id().0, sinces.len() as u64);
         context.measure(&Measurement::HoldsAcquired { time: context.now(), lease, hold_count });
         let state = Mutex::new(HoldState { sinces, read_timestamps: FxHashMap::default() });
@@ -98,11 +115,14 @@ impl Holds {
         Ok(Arc::new(holds))
     }
 
-    /// Raises each hold to its collection's upper less its lag, and waits until the store accepts.
+    /// Raises every hold, and waits until the store accepts.
     pub async fn downgrade(self: &Arc<Self>) -> Result<()> {
         // Computing and recording 15,000 sinces takes milliseconds, during which frames must be received.
         let holds = self.clone();
-        let request = tokio::task::spawn_blocking(move || holds.request_downgrade());
+        let request = tokio::task::spawn_blocking(move || match holds.held.is_explicit {
+            true => holds.request_downgrade(),
+            false => holds.request_advance(),
+        });
         let call_id = request.await.expect("requesting a downgrade does not panic");
         let result = self.handle.flush().await;
         let reply = result.as_ref().map(|()| Reply::Done).map_err(|error| error.kind);
@@ -125,7 +145,38 @@ impl Holds {
         let changes = changes.into_iter().collect();
         let call = Call::DowngradeHolds { lease: self.lease, hold: self.set, sinces: changes };
         let call_id = self.context.history.record_call(call);
-        self.handle.downgrade_each(|collection| sinces[held.indexes[&collection.id()]]);
+        let mut indexes = held.id_order.iter();
+        self.handle.downgrade_each(|collection| {
+            let index = indexes.find(|index| held.handles[**index] == *collection);
+            sinces[*index.expect("the library visits the holds in order of collection")]
+        });
+        self.measure_sinces(sinces);
+        call_id
+    }
+
+    fn request_advance(&self) -> CallId {
+        let held = self.held;
+        let HoldState { sinces, read_timestamps } = &mut *self.state.lock();
+        let uppers = Vec::from_iter(held.handles.iter().map(|it| held.watch.get_upper(it)));
+        let frontier = uppers.iter().copied().max().unwrap_or_default();
+        let mut limits = Vec::new();
+        for (index, since) in sinces.iter_mut().enumerate() {
+            let target = frontier - held.lags[index];
+            let stall_limit = (target >= uppers[index])
+                .then(|| (uppers[index] - held.lags[index]).min(uppers[index].previous()));
+            let reads = read_timestamps.get(&index).into_iter().flatten().copied();
+            let limit = reads.chain(stall_limit).min();
+            limits.extend(limit.map(|limit| (index, limit)));
+            *since = limit.map_or(target, |limit| limit.min(target)).max(*since);
+        }
+        let call_id = self.context.history.record_call(Call::AdvanceHolds {
+            lease: self.lease,
+            hold: self.set,
+            frontier: frontier.0,
+            limits: limits.iter().map(|(index, limit)| (held.numbers[*index], limit.0)).collect(),
+        });
+        let limits = limits.iter().map(|(index, limit)| (held.handles[*index].clone(), *limit));
+        self.handle.advance(frontier, &held.watch, &Vec::from_iter(limits));
         self.measure_sinces(sinces);
         call_id
     }

@@ -173,6 +173,8 @@ define_section! {
         collection_fraction: f64 = 1.0,
         downgrade_interval_ms: u32 = 1000,
         lag_ms: Bounds = Bounds(1000, 5000),
+        /// The share of the controllers that downgrade each hold explicitly. The others' holds trail.
+        explicit_fraction: f64 = 0.1,
     }
 }
 

@@ -90,6 +90,7 @@ impl Workload {
             sources.append_interval_ms in POSITIVE,
             sources.nonempty_fraction in FRACTION,
             holds.collection_fraction in FRACTION,
+            holds.explicit_fraction in FRACTION,
             holds.downgrade_interval_ms in POSITIVE,
             reads.per_sec in RATE,
             reads.historical_fraction in FRACTION,

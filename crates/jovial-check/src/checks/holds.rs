@@ -1,7 +1,9 @@
 //! Sinces only rise, and never pass a live hold.
 //!
-//! A hold counts as live from its grant until its owner sends a downgrade or a release, and only
-//! up to the start of the last successful mutation of its lease.
+//! A hold counts as live from its grant until its owner sends a downgrade, an advance or a release,
+//! and only up to the start of the last successful mutation of its lease.
+
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -126,6 +128,8 @@ struct HoldSet {
     live_until: u64,
     /// The timestamp of each hold, and the time from which it applies.
     holds: FxHashMap<u32, (u64, u64)>,
+    /// A new acquire ends the lag of its collection.
+    lags: BTreeMap<u32, u64>,
 }
 
 struct Owner<'a> {
@@ -157,6 +161,7 @@ pub fn check_holds(
                     lease,
                     live_until,
                     holds: Default::default(),
+                    lags: Default::default(),
                 });
                 pending_calls.insert(call_id, (span.start, call));
             }
@@ -168,6 +173,16 @@ pub fn check_holds(
                     sinces.0.into_iter().for_each(|since| owner.downgrade(set, since, span.start));
                 }
             }
+            Event::Call(_, Call::SetHoldLags { hold, lags }) => {
+                if let Some(set) = sets.get_mut(&hold) {
+                    set.lags.extend(lags.0);
+                }
+            }
+            Event::Call(_, Call::AdvanceHolds { hold, frontier, limits, .. }) => {
+                if let Some(set) = sets.get_mut(&hold) {
+                    owner.advance_holds(set, frontier, &limits.0, span.start);
+                }
+            }
             Event::Call(_, Call::ReleaseHolds { hold, .. }) => {
                 sets.remove(&hold).inspect(|set| owner.end_set(set, span.start));
             }
@@ -175,6 +190,7 @@ pub fn check_holds(
                 (Some((start, Call::AcquireHolds { hold, .. })), Reply::Held(granted)) => {
                     if let Some(set) = sets.get_mut(&hold) {
                         set.holds.extend(granted.0.iter().map(|&(id, since)| (id, (since, start))));
+                        granted.0.iter().for_each(|(id, _)| _ = set.lags.remove(id));
                     }
                 }
                 (
@@ -199,6 +215,21 @@ impl Owner<'_> {
             let previous = std::mem::replace(hold, (since, time));
             self.check_interval(set, collection, previous, time);
         }
+    }
+
+    fn advance_holds(
+        &mut self,
+        set: &mut HoldSet,
+        frontier: u64,
+        limits: &[(u32, u64)],
+        time: u64,
+    ) {
+        let targets = set.lags.iter().map(|(id, lag)| (*id, frontier.saturating_sub(*lag)));
+        let mut targets = BTreeMap::from_iter(targets);
+        for (id, limit) in limits {
+            targets.entry(*id).and_modify(|target| *target = (*target).min(*limit));
+        }
+        targets.into_iter().for_each(|target| self.downgrade(set, target, time));
     }
 
     fn end_set(&mut self, set: &HoldSet, time: u64) {

@@ -43,7 +43,8 @@ impl<'a> Leases<'a> {
                 | (
                     Call::Commit { lease, .. }
                     | Call::AcquireHolds { lease, .. }
-                    | Call::DowngradeHolds { lease, .. },
+                    | Call::DowngradeHolds { lease, .. }
+                    | Call::AdvanceHolds { lease, .. },
                     Reply::Failed(Failure::Fenced),
                 ) => leases.add_end(*lease, span),
                 _ => {}

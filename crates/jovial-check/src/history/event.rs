@@ -75,6 +75,11 @@ pub enum Call {
     DropCollection { collection: u32 },
     /// Backs up every tenant. Replied to with `BackedUp`.
     CreateBackup,
+    /// Sets the lags of holds of the set `hold`, in microseconds. It moves no hold, and needs no reply.
+    SetHoldLags { hold: u64, lags: CollectionTimes },
+    /// Raises each hold of the set `hold` that has a lag to `frontier` less that lag, but not above its
+    /// lowest entry in `limits`. Replied to with `Done`, and only if the store confirmed it.
+    AdvanceHolds { lease: u64, hold: u64, frontier: u64, limits: CollectionTimes },
 }
 
 impl Call {

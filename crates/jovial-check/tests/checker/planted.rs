@@ -312,6 +312,24 @@ fn detect_refusal_at_a_held_timestamp() {
 }
 
 #[test]
+fn detect_since_above_a_trailing_hold() {
+    // Collection 1 is at the frontier less its lag, 2 is at its limit, and 3 has no lag.
+    for (collection, held) in [(1, 90), (2, 60), (3, 50)] {
+        let expected_text = format!("held at {held}");
+        assert_detected([held, held + 1], ExactOrRefused, &expected_text, |history, since| {
+            history.acquire(1..2, &[(1, 50), (2, 50), (3, 50)]);
+            let set_lags = Call::SetHoldLags { hold: 1, lags: build_times(&[(1, 10), (2, 20)]) };
+            history.call("owner", 3..4, set_lags, Reply::Failed(Failure::Indeterminate));
+            let limits = build_times(&[(2, 70), (2, 60), (3, 70)]);
+            let advance = Call::AdvanceHolds { lease: 5, hold: 1, frontier: 100, limits };
+            history.call("owner", 5..6, advance.clone(), Reply::Done);
+            history.describe(7..8, &[(collection, since)], &[]);
+            history.call("owner", 9..10, advance, Reply::Done);
+        });
+    }
+}
+
+#[test]
 fn detect_refusal_between_a_hold_and_the_creation() {
     const TIME: u64 = 1_800_000_000 * SECOND;
     // A hold at an offset does not cover the gap that precedes a source's creation.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jovial_check::history::{Call, CollectionTimes, Reply};
 use jovial_client::{
-    Collection, Error, ErrorKind, HoldMode, Lease, ReadHold, ReadTarget, ReadTime, Result,
+    Collection, Error, ErrorKind, HoldMode, Lease, LeaseId, ReadHold, ReadTarget, ReadTime, Result,
     Timestamp,
 };
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
@@ -18,6 +18,7 @@ pub struct HoldSet<'a> {
     number: u64,
     /// `None` until a collection is added.
     hold: Option<ReadHold>,
+    pub is_trailing: bool,
 }
 
 impl Drop for HoldSet<'_> {
@@ -30,7 +31,24 @@ impl Drop for HoldSet<'_> {
 
 impl<'a> HoldSet<'a> {
     pub fn new(process: &'a Process, lease: &Lease) -> Self {
-        Self { process, lease: lease.clone(), number: process.allocate_number(), hold: None }
+        let (lease, number) = (lease.clone(), process.allocate_number());
+        Self { process, lease, number, hold: None, is_trailing: false }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn get_lease_id(&self) -> LeaseId {
+        self.lease.id()
+    }
+
+    pub fn get_handle(&self) -> Option<&ReadHold> {
+        self.hold.as_ref()
+    }
+
+    pub fn list_sinces(&self) -> Vec<(Collection, Timestamp)> {
+        self.hold.as_ref().map(ReadHold::list_sinces).unwrap_or_default()
     }
 
     fn build_release_call(&self) -> Call {
@@ -45,7 +63,7 @@ impl<'a> HoldSet<'a> {
     /// Runs one random operation.
     pub async fn change_or_read(&mut self) -> Result<()> {
         let (process, simulation) = (self.process, &self.process.simulation);
-        let held = self.hold.as_ref().map(ReadHold::list_sinces).unwrap_or_default();
+        let held = self.list_sinces();
         let Some((collection, since)) =
             simulation.choose(&held).filter(|_| simulation.draw_bool(0.8))
         else {
@@ -123,10 +141,16 @@ impl<'a> HoldSet<'a> {
     }
 
     /// Below the upper, `NotFound` says that the data is gone, as `Compacted` does.
-    async fn read_held_timestamp(&self, collection: &Collection, since: Timestamp) -> Result<()> {
+    pub async fn read_held_timestamp(
+        &self,
+        collection: &Collection,
+        since: Timestamp,
+    ) -> Result<()> {
         let process = self.process;
         let description = process.describe_collection(collection).await?;
-        if description.upper <= since {
+        // A trailing hold may pass through a gap.
+        let is_in_gap = description.gaps.iter().any(|(start, end)| (*start..*end).contains(&since));
+        if description.upper <= since || self.is_trailing && is_in_gap {
             return Ok(());
         }
         let (targets, time) = ([ReadTarget::all(collection)], ReadTime::At(since));

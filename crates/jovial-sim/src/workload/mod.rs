@@ -17,6 +17,7 @@ mod reads;
 mod recovery;
 mod sinks;
 mod streams;
+mod trailing_holds;
 mod views;
 mod watchers;
 mod writes;
@@ -263,6 +264,10 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
     tasks.extend(scenario.has_backups.then(|| operator.spawn(backups::run_backups)));
     if scenario.has_moves {
         tasks.push(start_session("holder").await.spawn_for_fault_phase(holds::run_idle_holder));
+    }
+    if scenario.has_trailing_holds {
+        let owner = fleet.start_process("controller", Role::Operator).await;
+        tasks.push(owner.spawn_for_fault_phase(trailing_holds::run_trailing_holder));
     }
     if scenario.has_busy_session {
         tasks.push(start_session("busy").await.spawn_for_fault_phase(actor::run_busy_session));

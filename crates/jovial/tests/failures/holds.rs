@@ -112,7 +112,11 @@ async fn keep_revealed_since_through_crash_after_downgrade() {
     let hold = hold_history(&lease, from_ref(&table)).await;
     for key in 0..3 {
         let timestamp = commit_key(&lease, from_ref(&table), key).await.unwrap();
-        hold.downgrade_all(timestamp);
+        // The first is logged in any case. The second is not, and the third trails.
+        match key {
+            2 => hold.downgrade_all(timestamp),
+            _ => hold.downgrade(&table, timestamp),
+        }
         store.wait_for_since(&table, timestamp).await;
         store.restart_all();
         assert_eq!(store.get_since(&table).await, timestamp);
@@ -132,7 +136,7 @@ async fn repeat_last_downgrade_that_a_crash_undid() {
     let mut timestamp = Timestamp::MIN;
     for key in 0..2 {
         timestamp = commit_key(&lease, from_ref(&table), key).await.unwrap();
-        hold.downgrade_all(timestamp);
+        hold.downgrade(&table, timestamp);
         hold.flush().await.unwrap();
     }
     store.restart_all();

@@ -9,9 +9,9 @@
 //!
 //! So after such a batch, an acquire or a release first waits until the lease's watermark has
 //! passed it, which makes the partition ignore the delayed send.
-//!
-//! The store logs a set's downgrades once in `LOGGING_INTERVAL`. In between only the partitions'
-//! leaders keep them, so a last downgrade is sent again, to be logged, in case a leader has changed.
+
+mod downgrades;
+mod trailing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,11 +20,12 @@ use std::time::Duration;
 use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, Outcome};
 use jovial_proto::read::ReadTime;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, Result, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
+use self::downgrades::Declaration;
 use crate::backoff::add_jitter;
 use crate::collection::require_all;
 use crate::transport::{Failure, extract_response};
@@ -34,10 +35,6 @@ use crate::{Collection, Lease};
 const COALESCING_DELAY: Duration = Duration::from_millis(200);
 /// Bounds how long an unavailable partition delays the next background batch for the others.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds how far a change of leader can set a hold back. See `journal/holds.md`.
-const LOGGING_INTERVAL: Duration = Duration::from_secs(5);
-/// How long after `LOGGING_INTERVAL` the owner's own next downgrade may still do the logging.
-const LOGGING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What to do when the requested timestamp is below a collection's since, or in one of its gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,11 +77,24 @@ struct State {
     unlogged_until: Option<Instant>,
     /// A timer will start a flush after `unlogged_until`.
     is_logging_scheduled: bool,
+    /// The highest argument of `advance` or `downgrade_all`. It only selects how holds are encoded.
+    frontier: Timestamp,
+    declarations: BTreeMap<GroupId, Declaration>,
+    last_generation: u64,
 }
 
 struct Hold {
     collection: Collection,
+    /// Copied from `collection`, so that a pass over many holds has no cache miss for each.
+    kind: CollectionKind,
+    /// Where downgrades are sent, until that partition says that it does not serve the collection.
+    partition: GroupId,
+    /// The collection no longer exists, so nothing is sent.
+    is_gone: bool,
+    lag_ms: Option<u32>,
     since: Timestamp,
+    /// What the batches in flight raise it to.
+    sent_since: Option<Timestamp>,
     /// What the store has accepted. It is at most `since`.
     confirmed_since: Timestamp,
     /// Whether `confirmed_since` survives a change of leader.
@@ -210,12 +220,15 @@ impl ReadHold {
         }
     }
 
-    /// Like [`Self::downgrade`], for every collection.
+    /// Like [`Self::downgrade`], for every collection. Like [`Self::advance`], it sends one timestamp
+    /// for each partition.
     pub fn downgrade_all(&self, since: Timestamp) {
         self.downgrade_each(|_| since);
+        let mut state = self.0.state.lock();
+        state.frontier = state.frontier.max(since);
     }
 
-    /// Like [`Self::downgrade`], for every collection. `get_since` must not call this `ReadHold`.
+    /// Like [`Self::downgrade`], for every collection, in order. `get_since` must not call this `ReadHold`.
     pub fn downgrade_each(&self, mut get_since: impl FnMut(&Collection) -> Timestamp) {
         let mut state = self.0.state.lock();
         let mut has_downgrades = false;
@@ -285,11 +298,23 @@ impl ReadHold {
         }
         *has_unresolved_batch = false;
         let holds = acquisition.collections.drain(..).zip(granted).zip(requested);
-        let holds = holds.map(|((collection, since), min_logged_since)| {
-            let (id, confirmed_since) = (collection.id(), since);
-            (id, Hold { collection, since, confirmed_since, is_logged: true, min_logged_since })
-        });
-        set.state.lock().holds.extend(holds);
+        let mut state = set.state.lock();
+        for ((collection, since), min_logged_since) in holds {
+            let hold = Hold {
+                kind: collection.kind(),
+                partition: collection.partition(),
+                collection,
+                is_gone: false,
+                lag_ms: None,
+                since,
+                sent_since: None,
+                confirmed_since: since,
+                is_logged: true,
+                min_logged_since,
+            };
+            state.declarations.remove(&hold.partition);
+            state.holds.insert(hold.collection.id(), hold);
+        }
         Ok(())
     }
 
@@ -332,37 +357,7 @@ impl std::fmt::Debug for ReadHold {
     }
 }
 
-impl Hold {
-    /// Returns whether a batch of downgrades must include this hold.
-    fn is_due(&self, is_batch_logged: bool) -> bool {
-        self.confirmed_since < self.since || is_batch_logged && !self.is_logged
-    }
-}
-
 impl State {
-    /// Returns `None` if a downgrade that is sent now must be logged.
-    fn get_unlogged_until(&self) -> Option<Instant> {
-        self.unlogged_until.filter(|until| Instant::now() < *until)
-    }
-
-    /// `sent` is in order of collection.
-    fn confirm_downgrades(
-        &mut self,
-        sent: impl Iterator<Item = (CollectionId, Timestamp)>,
-        is_logged: bool,
-    ) {
-        let mut holds = self.holds.iter_mut().peekable();
-        for (collection, since) in sent {
-            while holds.next_if(|(id, _)| **id < collection).is_some() {}
-            if let Some((_, hold)) = holds.next_if(|(id, _)| **id == collection) {
-                (hold.confirmed_since, hold.is_logged) = (since, is_logged);
-                if is_logged {
-                    hold.min_logged_since = since;
-                }
-            }
-        }
-    }
-
     fn remove_all(&mut self) {
         self.pending_releases
             .extend(std::mem::take(&mut self.holds).into_values().map(|hold| hold.collection));
@@ -520,63 +515,6 @@ impl HoldSet {
         )
     }
 
-    /// Starts a flush when the downgrades that were not logged are due to be.
-    fn schedule_logging(self: &Arc<Self>, state: &mut State, unlogged_until: Instant) {
-        if std::mem::replace(&mut state.is_logging_scheduled, true) {
-            return;
-        }
-        let set = Arc::downgrade(self);
-        tokio::spawn(async move {
-            tokio::time::sleep_until(unlogged_until + LOGGING_GRACE_PERIOD).await;
-            let Some(set) = set.upgrade() else { return };
-            let mut state = set.state.lock();
-            if state.unlogged_until == Some(unlogged_until) {
-                set.schedule_flush(&mut state, Duration::ZERO);
-            }
-        });
-    }
-
-    async fn send_downgrades(
-        self: &Arc<Self>,
-        has_unresolved_batch: &mut bool,
-        deadline: Instant,
-    ) -> Result<()> {
-        // The caller may have just passed over every hold too. Frames get a turn between the passes.
-        tokio::task::yield_now().await;
-        let unlogged_until = self.state.lock().get_unlogged_until();
-        let is_logged = unlogged_until.is_none();
-        let (collections, sinces): (Vec<_>, Vec<_>) = {
-            let state = self.state.lock();
-            let changed = state.holds.values().filter(|hold| hold.is_due(is_logged));
-            changed.map(|hold| (hold.collection.clone(), hold.since)).unzip()
-        };
-        if collections.is_empty() {
-            return Ok(());
-        }
-        let was_unresolved = std::mem::replace(has_unresolved_batch, true);
-        self.change_holds(&collections, deadline, |indexes| {
-            let sinces =
-                indexes.iter().map(|index| (collections[*index].id(), sinces[*index])).collect();
-            if is_logged {
-                Mutation::DowngradeHolds { hold: self.id, sinces }
-            } else {
-                Mutation::DowngradeHoldsUnlogged { hold: self.id, sinces }
-            }
-        })
-        .await?;
-        *has_unresolved_batch = was_unresolved;
-        let mut state = self.state.lock();
-        state.confirm_downgrades(collections.iter().map(Collection::id).zip(sinces), is_logged);
-        match unlogged_until {
-            Some(unlogged_until) => self.schedule_logging(&mut state, unlogged_until),
-            None => {
-                state.unlogged_until = Some(Instant::now() + LOGGING_INTERVAL);
-                state.is_logging_scheduled = false;
-            }
-        }
-        Ok(())
-    }
-
     async fn send_releases(
         &self,
         has_unresolved_batch: &mut bool,
@@ -588,35 +526,22 @@ impl HoldSet {
         }
         self.resolve_earlier_batches(has_unresolved_batch, deadline).await?;
         *has_unresolved_batch = true;
-        self.change_holds(&collections, deadline, |indexes| Mutation::ReleaseHolds {
-            hold: self.id,
-            collections: indexes.iter().map(|index| collections[*index].id()).collect(),
-        })
-        .await?;
-        *has_unresolved_batch = false;
-        self.state.lock().pending_releases.drain(..collections.len());
-        Ok(())
-    }
-
-    /// Sends a downgrade or a release to each partition. A collection that is gone needs neither.
-    async fn change_holds(
-        &self,
-        collections: &[Collection],
-        deadline: Instant,
-        build_mutation: impl Fn(&[usize]) -> Mutation,
-    ) -> Result<()> {
-        let change = |partition, indexes: Vec<usize>| {
-            let mutation = build_mutation(&indexes);
+        // A collection that is gone needs no release.
+        let release = |partition, indexes: Vec<usize>| {
+            let ids = Vec::from_iter(indexes.iter().map(|index| collections[*index].id()));
+            let mutation = Mutation::ReleaseHolds { hold: self.id, collections: ids.clone() };
             async move {
                 let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
                 let missing = extract_response!(outcome, Outcome::Missing(missing) => FxHashSet::from_iter(missing))?;
-                let is_served = |index: usize| !missing.contains(&collections[index].id());
                 Ok::<_, Failure>(
-                    indexes.into_iter().map(|index| is_served(index).then_some(())).collect(),
+                    ids.iter().map(|id| (!missing.contains(id)).then_some(())).collect(),
                 )
             }
         };
-        self.lease.client().call_partitions(collections, deadline, change).await.map(drop)
+        self.lease.client().call_partitions(&collections, deadline, release).await?;
+        *has_unresolved_batch = false;
+        self.state.lock().pending_releases.drain(..collections.len());
+        Ok(())
     }
 }
 
