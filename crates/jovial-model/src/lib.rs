@@ -12,6 +12,7 @@ mod coordinator;
 mod disk_recovery;
 mod eviction;
 mod explore;
+mod feeds;
 mod fencing;
 mod forced_recovery;
 mod gateways;

@@ -20,7 +20,6 @@ use jovial_core::replica::{
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
-use jovial_link::WriteBudget;
 use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{ClusterSecret, Topology};
 use jovial_proto::data::DataResponse;
@@ -46,7 +45,7 @@ const SNAPSHOT_TRANSFER_TIME: Duration = Duration::from_millis(60);
 /// A fast node pushes the timeline ahead of the others' estimates, so a stamp that skips its floor shows.
 const CLOCK_RATES_PERCENT: RangeInclusive<u32> = 70..=140;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_FRAMES_PER_SEC: u32 = 2000;
+const MIN_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 
 pub trait HostedPlane: Plane + Any {
     fn host(&mut self) -> &mut ReplicaHost;
@@ -142,6 +141,11 @@ struct Process {
 }
 
 impl Process {
+    fn get_data_plane(&mut self) -> &mut DataPlane {
+        let (plane, _) = self.planes.get_mut(&PlaneKind::Data).expect("it has both planes");
+        (&mut **plane as &mut dyn Any).downcast_mut().expect("it hosts partitions")
+    }
+
     fn get_thread(&mut self, plane: PlaneKind) -> &mut Thread {
         self.threads.get_mut(&plane).expect("the process has the plane")
     }
@@ -228,7 +232,7 @@ impl Node {
             threads: kinds.iter().map(create_thread).collect(),
             started_at: environment.now,
             planes: planes.into_iter().map(|(kind, plane)| (kind, (plane, Vec::new()))).collect(),
-            publisher: Publisher::new(WriteBudget::new(MAX_FRAMES_PER_SEC)),
+            publisher: Publisher::default(),
             requests,
             poll_times: BTreeMap::new(),
             engine: Engine::open(&self.disk.snapshots),
@@ -487,16 +491,18 @@ impl Node {
     /// Stands for `load.rs` of `jovial-store`.
     fn measure_tenants(&mut self) {
         let process = self.process.as_mut().expect("the node is running");
-        let (plane, _) = process.planes.get_mut(&PlaneKind::Data).expect("it has both planes");
-        let plane: &mut DataPlane =
-            (&mut **plane as &mut dyn Any).downcast_mut().expect("it hosts partitions");
-        let led = plane.list_partition_stats().into_iter().filter(|stats| stats.is_leader);
+        let led = process
+            .get_data_plane()
+            .list_partition_stats()
+            .into_iter()
+            .filter(|stats| stats.is_leader);
         let tenant_bytes = led.map(|stats| {
             let mut sizes = process.engine.measure_collections(stats.partition);
             sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
             (stats.partition, process.requests.filter.sum_quota_bytes(&sizes))
         });
-        plane.set_tenant_bytes(tenant_bytes.collect());
+        let tenant_bytes = tenant_bytes.collect();
+        process.get_data_plane().set_tenant_bytes(tenant_bytes);
     }
 
     fn poll_plane(&mut self, environment: &mut Environment, kind: PlaneKind, now: Now) -> Duration {
@@ -557,13 +563,18 @@ impl Node {
     fn poll_publisher(&mut self, environment: &mut Environment, now: Now) -> Option<Duration> {
         let process = self.process.as_mut().expect("the node is running");
         let mut frames = Vec::new();
-        let deadline = process.publisher.poll(now.monotonic, &mut frames);
+        let deadline = process.publisher.poll(now.monotonic, MIN_FRAME_INTERVAL, &mut frames);
         for (Caller { connection, request_id: id, .. }, frame) in frames {
             process.get_thread(PlaneKind::Data).spend_time(environment.now, FRAME_COST);
             let result = Ok(Response::Frontier(frame));
             environment.send_response(connection, ResponseFrame::new(id, result));
         }
-        (process.publisher.subscriber_count() > 0).then_some(deadline)
+        let deadline = (!process.publisher.is_idle()).then_some(deadline);
+        if let Some(demand) = process.publisher.take_demand() {
+            process.get_data_plane().set_frontier_demand(demand);
+            self.schedule_poll(environment, Lane::Plane(PlaneKind::Data), Duration::ZERO);
+        }
+        deadline
     }
 
     fn execute_output(&mut self, environment: &mut Environment, source: PlaneKind, output: Output) {

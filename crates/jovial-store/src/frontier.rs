@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use jovial_core::data::DataPlane;
 use jovial_core::frontier::{FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId, Monotonic};
-use jovial_link::WriteBudget;
+use jovial_link::{WriteBudget, WriteClass};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
@@ -36,6 +37,7 @@ pub enum FrontierEvent {
 
 pub struct FrontierDriver {
     publisher: Publisher,
+    budget: WriteBudget,
     counters: Arc<Counters>,
     limits: Arc<ClientLimits>,
     senders: FxHashMap<ConnectionId, FrameSender>,
@@ -44,8 +46,8 @@ pub struct FrontierDriver {
 
 impl FrontierDriver {
     pub fn new(budget: WriteBudget, counters: Arc<Counters>, limits: Arc<ClientLimits>) -> Self {
-        let publisher = Publisher::new(budget);
-        Self { publisher, counters, limits, senders: FxHashMap::default(), congested: Vec::new() }
+        let (publisher, senders, congested) = Default::default();
+        Self { publisher, budget, counters, limits, senders, congested }
     }
 
     /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
@@ -78,8 +80,13 @@ impl FrontierDriver {
         events.into_iter().for_each(|event| self.handle_event(event));
         self.resume_drained_connections();
         let now = member.clock.read_monotonic();
-        let deadline = self.publisher.poll(now, &mut frames);
+        let min_round_interval = self.budget.get_interval(now, WriteClass::Client);
+        let deadline = self.publisher.poll(now, min_round_interval, &mut frames);
+        if let Some(demand) = self.publisher.take_demand() {
+            member.planes.update(|plane: &mut DataPlane| plane.set_frontier_demand(demand));
+        }
         for (caller, frame) in frames {
+            self.budget.record_write(now, WriteClass::Client);
             self.send_frame(caller, Response::Frontier(frame));
         }
         if self.congested.is_empty() {

@@ -288,6 +288,8 @@ async fn answer_tenant_like_operator_for_removed_collection() {
         break match requester.send(request).await {
             Err(Rejection::Refused(Refusal::StaleLeaseToken) | Rejection::Forgotten) => continue,
             Err(Rejection::Refused(Refusal::Moved { .. })) => "moved".to_owned(),
+            // A keepalive may precede the partition's snapshot.
+            Ok(Response::Frontier(frame)) if frame.partitions.is_empty() => continue,
             Ok(Response::Frontier(frame)) => format!("{:?}", frame.partitions[0].departed),
             Ok(Response::Control(_)) => "answered".to_owned(),
             result => format!("{result:?}"),

@@ -9,8 +9,10 @@ use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
 use super::{FrontierChange, FrontierUpdate};
 use crate::Monotonic;
 use crate::partition::{Partition, TransactionId};
+use crate::time::round_down;
 
-/// The shortest interval between updates that announce no commit.
+/// The interval between updates that announce no commit. They are aligned to its multiples, so that
+/// those of a node's partitions share a batch.
 const PACED_INTERVAL: Duration = Duration::from_millis(20);
 
 fn describe_change(
@@ -92,13 +94,14 @@ impl Announcer {
     }
 
     /// `current` has the applied log index and the shared upper of the tables. `is_released` selects
-    /// the undecided transactions whose outcome is fixed.
+    /// the undecided transactions whose outcome is fixed. `include_sinces` is asked if they have changed.
     pub fn take_update(
         &mut self,
         now: Monotonic,
         (id, partition): (GroupId, &Partition),
         current @ (_, table_upper): (u64, Timestamp),
         is_released: impl Fn(TransactionId) -> bool,
+        include_sinces: impl FnOnce() -> bool,
     ) -> Option<FrontierUpdate> {
         let has_release = std::mem::take(&mut self.has_release);
         let has_progressed =
@@ -110,19 +113,22 @@ impl Announcer {
         }
         let mut lagging_tables = partition.list_lagging_tables(is_released);
         lagging_tables.retain(|_, upper| *upper < table_upper);
-        let change_count = self.changes.len();
+        let mut committed_tables = Vec::new();
         self.unannounced.retain(|(table, timestamp)| {
             let is_passed = *timestamp < lagging_tables.get(table).copied().unwrap_or(table_upper);
             if is_passed {
-                self.changes.push((*table, FrontierChange::TableCommitted));
+                committed_tables.push(*table);
             }
             !is_passed && partition.get_served(*table).is_ok_and(|state| !state.is_dropped())
         });
-        if !is_paced_update_due && self.changes.len() == change_count {
+        if !is_paced_update_due && committed_tables.is_empty() {
             return None;
         }
-        (self.announced, self.next_paced_at) = (current, now + PACED_INTERVAL);
-        self.announced_lagging = lagging_tables;
+        self.next_paced_at = round_down(now + PACED_INTERVAL * 3 / 2, PACED_INTERVAL);
+        (self.announced, self.announced_lagging) = (current, lagging_tables);
+        committed_tables.sort_unstable();
+        committed_tables.dedup();
+        let has_new_sinces = std::mem::take(&mut self.has_new_sinces);
         Some(FrontierUpdate {
             partition: id,
             is_snapshot: false,
@@ -134,7 +140,8 @@ impl Announcer {
                 .map(|(table, upper)| (*table, *upper))
                 .collect(),
             changes: std::mem::take(&mut self.changes),
-            sinces: std::mem::take(&mut self.has_new_sinces).then(|| list_sinces(partition)),
+            committed_tables,
+            sinces: (has_new_sinces && include_sinces()).then(|| list_sinces(partition)),
         })
     }
 
@@ -143,6 +150,7 @@ impl Announcer {
         &self,
         (id, partition): (GroupId, &Partition),
         is_released: impl Fn(TransactionId) -> bool,
+        include_sinces: bool,
     ) -> FrontierUpdate {
         let table_upper = self.checked.1;
         let lagging_tables = partition.list_lagging_tables(is_released).into_iter();
@@ -157,7 +165,8 @@ impl Announcer {
                 .keys()
                 .map(|id| describe_change(partition, *id))
                 .collect(),
-            sinces: Some(list_sinces(partition)),
+            committed_tables: Vec::new(),
+            sinces: include_sinces.then(|| list_sinces(partition)),
         }
     }
 }

@@ -1,38 +1,25 @@
-//! Chooses the replica that each partition's frontiers come from, and streams updates between nodes.
-//!
-//! A *feed* is a snapshot and then numbered updates. Its receiver renews it periodically, and opens
-//! another after a gap, or when its upper stops advancing.
+//! Chooses the replica that feeds each demanded partition, and passes on the updates that continue a
+//! snapshot without a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_types::{GroupId, NodeId, Timestamp};
-use serde::{Deserialize, Serialize};
 
-use super::FrontierUpdate;
+use super::{
+    FeedRequest, FeedServer, FrontierDemand, FrontierUpdate, Messages, MirrorMessage,
+    PartitionDemand, UpdateBatch,
+};
 use crate::Monotonic;
 
 /// A replica whose upper is this far behind the timeline is stuck or catching up. An idle partition's
 /// upper advances every 400 ms.
 const MAX_LAG: Duration = Duration::from_millis(700);
+/// How often subscriptions are renewed, and working feeds compared with the other replicas.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a replica whose feed lagged is ranked below the others.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MirrorMessage {
-    /// Opens or renews `feed`.
-    Subscribe { partition: GroupId, feed: u64 },
-    /// `stream` is the sender's number for one run of `sequence` from 0, which starts with a snapshot.
-    Update { feed: u64, stream: u64, sequence: u64, update: Box<FrontierUpdate> },
-}
-
-impl MirrorMessage {
-    pub fn is_deferrable(&self) -> bool {
-        matches!(self, Self::Update { update, .. } if !update.is_urgent())
-    }
-}
 
 /// A replica that could feed a partition.
 #[derive(Clone, Copy, Debug)]
@@ -42,54 +29,92 @@ pub struct Candidate {
     pub delay: Duration,
 }
 
+/// What a node knows of the partitions' replicas.
+pub trait ReplicaDirectory {
+    /// Returns the closed timestamp of the local replica of `partition`.
+    fn get_local_closed(&self, partition: GroupId) -> Option<Timestamp>;
+
+    /// Lists the reachable replicas of `partition` on other nodes.
+    fn list_candidates(&self, partition: GroupId) -> Vec<Candidate>;
+
+    fn is_node_reachable(&self, node: NodeId) -> bool;
+}
+
 #[derive(Debug)]
 struct Feed {
     node: NodeId,
-    id: u64,
-    stream: u64,
-    /// 0 until the snapshot has arrived.
-    next_sequence: u64,
+    request: FeedRequest,
     opened_at: Monotonic,
-    renewed_at: Monotonic,
+    /// A snapshot has arrived, and every batch since then.
+    is_continuous: bool,
     table_upper: Timestamp,
 }
 
-#[derive(Debug)]
-struct Subscription {
-    feed: u64,
-    stream: u64,
-    next_sequence: u64,
-    renewed_at: Monotonic,
-}
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Mirror {
+    /// The other end: the feeds that this node serves.
+    pub server: FeedServer,
     node: NodeId,
-    last_id: u64,
+    last_feed_id: u64,
+    demand: FrontierDemand,
+    /// Has only partitions of `demand`.
     feeds: BTreeMap<GroupId, Feed>,
+    /// The stream and the sequence of the next batch from each node.
+    expected_batches: BTreeMap<NodeId, (u64, u64)>,
+    /// The nodes that have not been sent their current feeds.
+    changed_nodes: BTreeSet<NodeId>,
     avoided_until: BTreeMap<(GroupId, NodeId), Monotonic>,
-    /// The feeds that this node's replicas serve, its own included.
-    subscriptions: BTreeMap<(GroupId, NodeId), Subscription>,
+    next_renewal_at: Monotonic,
 }
-
-pub type Messages = Vec<(NodeId, MirrorMessage)>;
 
 impl Mirror {
     /// `seed` must differ at every start of the process.
     pub fn new(node: NodeId, seed: u64) -> Self {
-        let (feeds, avoided_until, subscriptions) = Default::default();
-        Self { node, last_id: seed, feeds, avoided_until, subscriptions }
+        Self { server: FeedServer::new(seed), node, last_feed_id: seed, ..Self::default() }
     }
 
-    /// Opens, renews or replaces the feed of `partition`. `local_closed` is the closed timestamp of the
-    /// local replica, and `candidates` are the reachable others.
-    pub fn follow_partition(
+    /// Makes the subscribers of a replica whose state was replaced get a snapshot.
+    pub fn restart_subscriptions(&mut self, partition: GroupId) {
+        self.server.restart_feeds(partition);
+    }
+
+    /// Closes the feeds whose demand has changed. `follow_partitions` opens the new ones.
+    pub fn set_demand(&mut self, demand: FrontierDemand) {
+        let is_changed = |id: &GroupId, _: &mut Feed| demand.get(id) != self.demand.get(id);
+        let closed = self.feeds.extract_if(.., is_changed);
+        self.changed_nodes.extend(closed.map(|(_, feed)| feed.node));
+        self.demand = demand;
+    }
+
+    /// Opens, replaces and renews feeds.
+    pub fn follow_partitions(
         &mut self,
         (now, published): (Monotonic, Timestamp),
-        partition: GroupId,
-        local_closed: Option<Timestamp>,
-        candidates: &[Candidate],
+        replicas: &impl ReplicaDirectory,
         messages: &mut Messages,
+    ) {
+        let is_renewal_due = now >= self.next_renewal_at;
+        if is_renewal_due {
+            self.next_renewal_at = now + RENEWAL_INTERVAL;
+            self.avoided_until.retain(|_, until| now < *until);
+        }
+        let is_working = |feed: &Feed| {
+            feed.table_upper + MAX_LAG >= published && replicas.is_node_reachable(feed.node)
+        };
+        let unsettled = self.demand.iter().filter(|(partition, _)| {
+            is_renewal_due || !self.feeds.get(partition).is_some_and(is_working)
+        });
+        for (partition, demand) in Vec::from_iter(unsettled.map(|(id, demand)| (*id, *demand))) {
+            self.follow_partition((now, published), (partition, demand), replicas);
+        }
+        self.send_subscriptions(is_renewal_due, messages);
+    }
+
+    fn follow_partition(
+        &mut self,
+        (now, published): (Monotonic, Timestamp),
+        (partition, demand): (GroupId, PartitionDemand),
+        replicas: &impl ReplicaDirectory,
     ) {
         let is_lagging = |upper: Timestamp| upper + MAX_LAG < published;
         if let Some(feed) = self.feeds.get(&partition)
@@ -98,122 +123,90 @@ impl Mirror {
             && is_lagging(feed.table_upper)
         {
             self.avoided_until.insert((partition, feed.node), now + AVOIDANCE_PERIOD);
+            self.changed_nodes.insert(feed.node);
             self.feeds.remove(&partition);
         }
         let current = self.feeds.get(&partition).map(|feed| feed.node);
-        let get_rank = |candidate: &&Candidate| {
+        let get_rank = |candidate: &Candidate| {
             let avoided_until = self.avoided_until.get(&(partition, candidate.node));
             // A change costs a snapshot, so it must gain more than the measurements vary.
             let delay = match Some(candidate.node) == current {
                 true => (candidate.delay * 3 / 4).saturating_sub(Duration::from_millis(1)),
                 false => candidate.delay,
             };
-            (avoided_until.filter(|until| now < **until), delay, candidate.node)
+            (avoided_until.copied(), delay, candidate.node)
         };
-        let remote = candidates.iter().min_by_key(get_rank).map(|candidate| candidate.node);
+        let remote = replicas.list_candidates(partition).into_iter().min_by_key(get_rank);
+        let local_closed = replicas.get_local_closed(partition);
         let local = local_closed.filter(|closed| remote.is_none() || !is_lagging(*closed));
-        let Some(node) = local.map(|_| self.node).or(remote) else { return };
-        match self.feeds.get_mut(&partition).filter(|feed| feed.node == node) {
-            Some(feed) if now < feed.renewed_at + RENEWAL_INTERVAL => {}
-            Some(feed) => {
-                feed.renewed_at = now;
-                messages.push((node, MirrorMessage::Subscribe { partition, feed: feed.id }));
-            }
-            None => self.open_feed(now, partition, node, messages),
+        let best = local.map(|_| self.node).or(remote.map(|candidate| candidate.node));
+        if let Some(node) = best.filter(|_| best != current) {
+            self.changed_nodes.extend(current);
+            self.open_feed(now, (partition, demand.include_sinces), node);
         }
     }
 
     fn open_feed(
         &mut self,
         now: Monotonic,
-        partition: GroupId,
+        (partition, include_sinces): (GroupId, bool),
         node: NodeId,
-        messages: &mut Messages,
     ) {
-        self.last_id = self.last_id.wrapping_add(1);
-        let (id, table_upper) = (self.last_id, Timestamp::MIN);
-        let feed = Feed {
-            node,
-            id,
-            stream: 0,
-            next_sequence: 0,
-            opened_at: now,
-            renewed_at: now,
-            table_upper,
-        };
+        self.last_feed_id = self.last_feed_id.wrapping_add(1);
+        let request = FeedRequest { partition, id: self.last_feed_id, include_sinces };
+        let table_upper = Timestamp::MIN;
+        let feed = Feed { node, request, opened_at: now, is_continuous: false, table_upper };
         self.feeds.insert(partition, feed);
-        messages.push((node, MirrorMessage::Subscribe { partition, feed: id }));
+        self.changed_nodes.insert(node);
     }
 
-    /// Returns the update for the publisher, if `message` has one.
-    pub fn handle_message(
+    /// Sends their feeds to `changed_nodes`, and if `is_renewal_due` to the other nodes that have any.
+    fn send_subscriptions(&mut self, is_renewal_due: bool, messages: &mut Messages) {
+        if self.changed_nodes.is_empty() && !is_renewal_due {
+            return;
+        }
+        let changed_nodes = std::mem::take(&mut self.changed_nodes);
+        let mut requests = BTreeMap::from_iter(changed_nodes.iter().map(|it| (*it, Vec::new())));
+        for feed in self.feeds.values() {
+            requests.entry(feed.node).or_default().push(feed.request);
+        }
+        if is_renewal_due {
+            self.expected_batches.retain(|node, _| requests.contains_key(node));
+        }
+        for (node, feeds) in requests {
+            let is_renewal = !changed_nodes.contains(&node);
+            if is_renewal_due || !is_renewal {
+                messages.push((node, MirrorMessage::Subscribe { feeds, is_renewal }));
+            }
+        }
+    }
+
+    /// Passes the updates of `batch` that the publisher may apply to `handle_update`.
+    pub fn handle_batch(
         &mut self,
         now: Monotonic,
-        from: NodeId,
-        message: MirrorMessage,
+        (from, batch): (NodeId, UpdateBatch),
         messages: &mut Messages,
-    ) -> Option<FrontierUpdate> {
-        match message {
-            MirrorMessage::Subscribe { partition, feed } => {
-                let known = self.subscriptions.get(&(partition, from)).filter(|it| it.feed == feed);
-                let (stream, next_sequence) =
-                    known.map_or((0, 0), |it| (it.stream, it.next_sequence));
-                let subscription = Subscription { feed, stream, next_sequence, renewed_at: now };
-                self.subscriptions.insert((partition, from), subscription);
-                None
-            }
-            MirrorMessage::Update { feed: id, stream, sequence, update } => {
-                let feed = self.feeds.get_mut(&update.partition).filter(|feed| feed.id == id)?;
-                if sequence > 0 && (stream, sequence) != (feed.stream, feed.next_sequence) {
-                    self.open_feed(now, update.partition, from, messages);
-                    return None;
-                }
-                (feed.stream, feed.next_sequence, feed.table_upper) =
-                    (stream, sequence + 1, update.table_upper);
-                Some(*update)
-            }
-        }
-    }
-
-    /// Makes the subscribers of a replica whose state was replaced get a snapshot.
-    pub fn restart_subscriptions(&mut self, partition: GroupId) {
-        for (_, subscription) in self.subscriptions.range_mut(get_range(partition)) {
-            subscription.next_sequence = 0;
-        }
-    }
-
-    /// Sends `update` of a local replica to its subscribers, and a snapshot to the new ones.
-    pub fn send_update(
-        &mut self,
-        partition: GroupId,
-        update: Option<FrontierUpdate>,
-        build_snapshot: impl Fn() -> FrontierUpdate,
-        messages: &mut Messages,
+        mut handle_update: impl FnMut(FrontierUpdate),
     ) {
-        for ((_, node), subscription) in self.subscriptions.range_mut(get_range(partition)) {
-            if subscription.next_sequence == 0 {
-                self.last_id = self.last_id.wrapping_add(1);
-                subscription.stream = self.last_id;
+        let UpdateBatch { stream, sequence, updates } = batch;
+        let expected = self.expected_batches.insert(from, (stream, sequence.wrapping_add(1)));
+        // A new stream sends a snapshot of each feed by itself.
+        if expected != Some((stream, sequence)) && sequence > 0 {
+            let feeds = self.feeds.values().filter(|feed| feed.node == from);
+            for request in Vec::from_iter(feeds.map(|feed| feed.request)) {
+                self.open_feed(now, (request.partition, request.include_sinces), from);
             }
-            let Subscription { feed, stream, next_sequence: sequence, .. } = *subscription;
-            if let Some(update) =
-                if sequence == 0 { Some(build_snapshot()) } else { update.clone() }
+            self.send_subscriptions(false, messages);
+        }
+        for update in updates {
+            if let Some(feed) = self.feeds.get_mut(&update.partition)
+                && feed.node == from
+                && (feed.is_continuous || update.is_snapshot)
             {
-                subscription.next_sequence += 1;
-                messages.push((
-                    *node,
-                    MirrorMessage::Update { feed, stream, sequence, update: Box::new(update) },
-                ));
+                (feed.is_continuous, feed.table_upper) = (true, update.table_upper);
+                handle_update(Arc::unwrap_or_clone(update));
             }
         }
     }
-
-    pub fn expire_subscriptions(&mut self, now: Monotonic) {
-        self.subscriptions.retain(|_, subscription| now < subscription.renewed_at + FEED_TIMEOUT);
-        self.avoided_until.retain(|_, until| now < *until);
-    }
-}
-
-fn get_range(partition: GroupId) -> std::ops::RangeInclusive<(GroupId, NodeId)> {
-    (partition, NodeId(0))..=(partition, NodeId(u32::MAX))
 }

@@ -14,8 +14,10 @@ use crate::frontier::MirrorMessage;
 pub enum Channel {
     /// A group's appends. A follower rejects one that has overtaken another.
     Appends(GroupId),
-    /// The changes of a group's frontiers, catalog or leases. A gap costs a snapshot.
+    /// The changes of the catalog or of the leases. A gap costs a snapshot.
     Feed(GroupId),
+    /// The frontiers of all partitions. A gap costs a snapshot of each.
+    Frontiers,
     /// The pages of moving collections.
     Moves,
     /// Requests and replies by the logarithm of their size, so that none waits for a much longer one.
@@ -49,9 +51,7 @@ pub fn classify_message(message: &PeerMessage) -> Option<(Channel, usize)> {
         }
         PeerMessage::Control(_) => None,
         PeerMessage::Data(message) => match message {
-            DataMessage::Mirror(MirrorMessage::Update { update, .. }) => {
-                Some(Channel::Feed(update.partition))
-            }
+            DataMessage::Mirror(MirrorMessage::Updates(_)) => Some(Channel::Frontiers),
             DataMessage::Request { request: PartitionRequest::Import(_), .. } => {
                 Some(Channel::Moves)
             }

@@ -1,72 +1,125 @@
 //! Turns the frontiers that a node mirrors into frames for its subscribers.
 //!
-//! A subscriber has a cursor into each partition's recent changes and no queue, so a congested one
-//! costs nothing and gets the newest state when it drains. A commit on a subscribed table is pushed
-//! as soon as the [`LinkScheduler`] allows, and the frame is built only then. Everything else is paced.
+//! A subscriber has a cursor in each of its partitions and no queue, so a congested one costs little
+//! and gets the newest state when it drains. Frames leave in rounds. A commit on a subscribed table
+//! makes its partition *urgent*, and the next round has only those. The others wait for a *paced* round.
 
+mod change_log;
+mod cursor;
+mod cursor_set;
+mod demand;
 mod partition;
-mod subscriber;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_link::{LinkScheduler, WriteBudget, WriteClass};
 use jovial_proto::frontier::{FrontierFrame, PartitionSubscription};
 use jovial_types::{CollectionId, GroupId};
+use rustc_hash::FxHashMap;
 
-use self::partition::{Partitions, PublishedPartition};
-use self::subscriber::{PartitionCursor, Subscriber};
-use super::FrontierUpdate;
+use self::cursor::Cursor;
+use self::cursor_set::CursorIndex;
+use self::demand::DemandTracker;
+use self::partition::PublishedPartition;
+use super::{FrontierDemand, FrontierUpdate};
 use crate::{Caller, ConnectionId, Monotonic};
 
-/// The shortest interval between frames that announce no commit.
+/// The shortest interval between paced rounds.
 const MIN_PACED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest interval between frames, so that a subscriber can detect a dead node.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
-/// Paced frames use at most this fraction of the budget.
-const PACED_BUDGET_DIVISOR: u32 = 8;
+/// Between those bounds, a node sends one paced frame in this time.
+const PACED_FRAME_SPACING: Duration = Duration::from_millis(1);
+/// How often the demand is compared with the cursors.
+const DEMAND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+type Partitions = FxHashMap<GroupId, PublishedPartition>;
+
+#[derive(Debug)]
+struct Subscriber {
+    /// In order of partition.
+    cursors: Vec<(GroupId, CursorIndex)>,
+    urgent_cursors: Vec<(GroupId, CursorIndex)>,
+    /// The next frame has every partition that has changed.
+    needs_full_frame: bool,
+    /// The next round has a frame for it, even an empty one.
+    is_due: bool,
+    is_congested: bool,
+    /// Before the first frame, the time of the first paced round.
+    last_frame_at: Option<Monotonic>,
+}
+
+impl Subscriber {
+    /// One that has just had a frame will probably have another, so its paced changes wait one round.
+    fn begin_paced_round(&mut self, now: Monotonic, interval: Duration, partitions: &Partitions) {
+        let silence = now.saturating_sub(*self.last_frame_at.get_or_insert(now));
+        let has_news = has_news(&self.cursors, partitions);
+        self.is_due |= silence + interval > KEEPALIVE_INTERVAL
+            || has_news && (self.needs_full_frame || silence >= interval / 2);
+        self.needs_full_frame |= has_news;
+    }
+
+    fn build_frame(&mut self, now: Monotonic, partitions: &mut Partitions) -> FrontierFrame {
+        let is_full = std::mem::take(&mut self.needs_full_frame);
+        let cursors = if is_full { &self.cursors } else { &self.urgent_cursors };
+        let mut frame = FrontierFrame { partitions: Vec::with_capacity(cursors.len()) };
+        for (id, index) in cursors {
+            frame.partitions.extend(get_partition(partitions, *id).take_frontier(*id, *index));
+        }
+        self.urgent_cursors.clear();
+        (self.is_due, self.last_frame_at) = (false, Some(now));
+        frame
+    }
+}
+
+fn has_news(cursors: &[(GroupId, CursorIndex)], partitions: &Partitions) -> bool {
+    cursors.iter().any(|(id, index)| partitions[id].has_news(*index))
+}
+
+fn get_partition(partitions: &mut Partitions, id: GroupId) -> &mut PublishedPartition {
+    partitions.get_mut(&id).expect("a partition outlives its cursors")
+}
 
 /// The frontier publisher of one node.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Publisher {
-    scheduler: LinkScheduler<Caller>,
-    revision: u64,
+    /// Those of `demand`.
     partitions: Partitions,
+    demand: DemandTracker,
     subscribers: BTreeMap<Caller, Subscriber>,
-    has_urgent_change: bool,
+    /// A subscriber that is not congested may be due.
+    is_round_due: bool,
     round_count: usize,
+    last_round_at: Monotonic,
     next_paced_round_at: Monotonic,
+    next_demand_check_at: Monotonic,
 }
 
 impl Publisher {
-    /// Returns a publisher whose frames each take one write of `budget`.
-    pub fn new(budget: WriteBudget) -> Self {
-        Self {
-            scheduler: LinkScheduler::new(budget),
-            revision: 0,
-            partitions: Partitions::default(),
-            subscribers: BTreeMap::new(),
-            has_urgent_change: false,
-            round_count: 0,
-            next_paced_round_at: Monotonic::ZERO,
-        }
-    }
-
     pub fn subscriber_count(&self) -> usize {
         self.subscribers.len()
     }
 
+    /// Returns whether it has neither a subscriber nor a demand that must time out.
+    pub fn is_idle(&self) -> bool {
+        self.subscribers.is_empty() && self.partitions.is_empty()
+    }
+
+    /// Returns the argument for `DataPlane::set_frontier_demand`, if it has changed. Call it after `poll`.
+    pub fn take_demand(&mut self) -> Option<FrontierDemand> {
+        self.demand.take_demand()
+    }
+
     pub fn apply_update(&mut self, update: FrontierUpdate) {
-        self.revision += 1;
-        self.has_urgent_change |= update.is_urgent();
-        if update.is_snapshot {
-            self.partitions.insert(update.partition, PublishedPartition::new(self.revision));
-        }
-        if let Some(partition) = self.partitions.get_mut(&update.partition) {
-            partition.apply_update(self.revision, update);
-        }
+        let id = update.partition;
+        let Some(partition) = self.partitions.get_mut(&id) else { return };
+        partition.apply_update(update, |caller, index| {
+            let subscriber = self.subscribers.get_mut(&caller).expect("a cursor has a subscriber");
+            subscriber.urgent_cursors.push((id, index));
+            subscriber.is_due = true;
+            self.is_round_due |= !subscriber.is_congested;
+        });
     }
 
     /// Starts a stream of frames for `caller`. It reports each of `masked_collections` as departed,
@@ -78,37 +131,39 @@ impl Publisher {
         include_sinces: bool,
         masked_collections: &BTreeSet<CollectionId>,
     ) {
-        let cursors = partitions.into_iter().map(
-            |PartitionSubscription { partition, version, collections }| {
-                let (masked, collections) =
-                    collections.into_iter().partition(|id| masked_collections.contains(id));
-                let collections = self.share_collections(partition, collections);
-                (partition, PartitionCursor::new(collections, masked, version))
-            },
-        );
-        let subscriber = Subscriber::new(cursors.collect(), include_sinces);
+        self.unsubscribe(caller);
+        let subscriptions =
+            BTreeMap::from_iter(partitions.into_iter().map(|it| (it.partition, it)));
+        let add_cursor = |PartitionSubscription { partition, version, collections }| {
+            self.demand.record_use(self.next_demand_check_at, partition, include_sinces);
+            let lists = collections.into_iter().partition(|id| !masked_collections.contains(id));
+            let cursor = Cursor::new(caller, lists, version, include_sinces);
+            (partition, self.partitions.entry(partition).or_default().add_cursor(cursor))
+        };
+        let cursors = Vec::from_iter(subscriptions.into_values().map(add_cursor));
+        let subscriber = Subscriber {
+            urgent_cursors: Vec::new(),
+            needs_full_frame: true,
+            is_due: has_news(&cursors, &self.partitions),
+            is_congested: false,
+            last_frame_at: None,
+            cursors,
+        };
         self.subscribers.insert(caller, subscriber);
-        self.has_urgent_change = true;
-    }
-
-    /// Sorts `collections`. Subscribers with equal lists share one, which then stays in the CPU's cache.
-    fn share_collections(
-        &self,
-        partition: GroupId,
-        mut collections: Vec<CollectionId>,
-    ) -> Arc<[CollectionId]> {
-        collections.sort_unstable();
-        collections.dedup();
-        let mut lists = self
-            .subscribers
-            .values()
-            .filter_map(|subscriber| subscriber.get_collections(partition));
-        lists.find(|list| ***list == *collections).cloned().unwrap_or_else(|| collections.into())
+        self.is_round_due = true;
     }
 
     /// Ends the stream that `subscribe` started for `caller`.
     pub fn unsubscribe(&mut self, caller: Caller) {
-        self.subscribers.remove(&caller);
+        for (id, index) in self.subscribers.remove(&caller).into_iter().flat_map(|it| it.cursors) {
+            let partition = get_partition(&mut self.partitions, id);
+            partition.remove_cursor(index);
+            // It may not exist, and only the cursors count toward a connection's limits.
+            if partition.is_empty() {
+                self.partitions.remove(&id);
+                self.demand.remove_partition(id);
+            }
+        }
     }
 
     pub fn close_connection(&mut self, connection: ConnectionId) {
@@ -122,53 +177,80 @@ impl Publisher {
         for (_, subscriber) in self.subscribers.range_mut(get_caller_range(connection)) {
             subscriber.is_congested = is_congested;
         }
-        self.has_urgent_change |= !is_congested;
+        self.is_round_due |= !is_congested;
     }
 
-    /// Returns whether every subscriber awaits a write, so that no update makes a frame due sooner.
+    /// Returns whether a round waits for its interval, so that no update makes a frame due sooner.
     pub fn is_saturated(&self) -> bool {
-        self.scheduler.pending_count() >= self.subscribers.len().max(1)
+        self.is_round_due
     }
 
-    /// Adds the frames that are due to `frames`. Each must be delivered, or its connection closed.
-    /// Returns the latest time for the next call.
-    pub fn poll(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) -> Monotonic {
-        let is_paced_round = now >= self.next_paced_round_at;
-        if std::mem::take(&mut self.has_urgent_change) || is_paced_round {
-            self.schedule_frames(now, is_paced_round);
+    /// Adds the frames that are due to `frames`, unless the latest round was less than
+    /// `min_round_interval` ago. Each must be delivered, or its connection closed. Returns the latest
+    /// time for the next call.
+    pub fn poll(
+        &mut self,
+        now: Monotonic,
+        min_round_interval: Duration,
+        frames: &mut Vec<(Caller, FrontierFrame)>,
+    ) -> Monotonic {
+        if now >= self.next_demand_check_at {
+            self.next_demand_check_at = now + DEMAND_CHECK_INTERVAL;
+            self.check_demand(now);
         }
+        if self.subscribers.is_empty() {
+            self.is_round_due = false;
+            return self.next_demand_check_at;
+        }
+        if now >= self.next_paced_round_at {
+            self.begin_paced_round(now);
+        }
+        let next_round_at = self.last_round_at + min_round_interval;
+        if self.is_round_due && now < next_round_at {
+            return next_round_at;
+        }
+        if std::mem::take(&mut self.is_round_due) {
+            self.build_round(now, frames);
+        }
+        self.next_paced_round_at
+    }
+
+    fn begin_paced_round(&mut self, now: Monotonic) {
+        let interval = PACED_FRAME_SPACING * self.subscribers.len() as u32;
+        let interval = interval.clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
+        self.next_paced_round_at = now + interval;
+        for subscriber in self.subscribers.values_mut() {
+            subscriber.begin_paced_round(now, interval, &self.partitions);
+            self.is_round_due |= subscriber.is_due && !subscriber.is_congested;
+        }
+    }
+
+    fn build_round(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) {
         let start = frames.len();
-        while let Some(caller) = self.scheduler.pop_due(now) {
-            if let Some(subscriber) =
-                self.subscribers.get_mut(&caller).filter(|it| !it.is_congested)
-            {
-                frames.push((caller, subscriber.build_frame(now, &self.partitions)));
+        for (caller, subscriber) in &mut self.subscribers {
+            if subscriber.is_due && !subscriber.is_congested {
+                frames.push((*caller, subscriber.build_frame(now, &mut self.partitions)));
             }
         }
         // Sending takes a while, so subscribers take turns to be last.
-        self.round_count += usize::from(frames.len() > start);
+        (self.round_count, self.last_round_at) = (self.round_count + 1, now);
         let offset = self.round_count.checked_rem(frames.len() - start).unwrap_or(0);
         frames[start..].rotate_left(offset);
-        self.scheduler.get_deadline().unwrap_or(Monotonic::MAX).min(self.next_paced_round_at)
     }
 
-    /// Paced frames go out in rounds, so that they cost one wake-up and not one each.
-    fn schedule_frames(&mut self, now: Monotonic, is_paced_round: bool) {
-        let mut paced_interval = Duration::MAX;
-        if is_paced_round {
-            let round_cost = self.scheduler.budget().write_cost() * self.subscribers.len() as u32;
-            let interval =
-                (round_cost * PACED_BUDGET_DIVISOR).clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
-            (paced_interval, self.next_paced_round_at) = (interval / 2, now + interval);
-        }
-        for (caller, subscriber) in &mut self.subscribers {
-            if !subscriber.is_congested
-                && !self.scheduler.is_pending(*caller)
-                && subscriber.is_due(now, paced_interval, &self.partitions)
+    /// Forgets the partitions and the sinces that no subscriber has used lately.
+    fn check_demand(&mut self, now: Monotonic) {
+        self.partitions.retain(|id, partition| {
+            if let Some(include_sinces) = partition.iter_cursors().map(|it| it.include_sinces).max()
             {
-                self.scheduler.schedule_write(now, *caller, WriteClass::Client);
+                self.demand.record_use(now, *id, include_sinces);
             }
-        }
+            let include_sinces = self.demand.expire_demand(now, *id);
+            if include_sinces == Some(false) {
+                partition.forget_sinces();
+            }
+            include_sinces.is_some()
+        });
     }
 }
 

@@ -1,88 +1,207 @@
-//! What the publisher knows of each partition.
+//! What the publisher knows of one partition, and which cursors watch each of its collections.
+//!
+//! An update costs one lookup for each change, whatever the number of subscribers. A frame costs one
+//! bit test for each change that any of them watches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
 
 use jovial_proto::CollectionTimes;
+use jovial_proto::frontier::PartitionFrontier;
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
+use super::change_log::{Change, ChangeLog};
+use super::cursor::Cursor;
+use super::cursor_set::{CursorIndex, CursorSet};
+use crate::Caller;
 use crate::frontier::{FrontierChange, FrontierUpdate};
 
-/// The changes kept per partition. A subscriber that is further behind gets a snapshot.
-const MAX_RECENT_CHANGES: usize = 16_384;
-
-pub type Partitions = BTreeMap<GroupId, PublishedPartition>;
+#[derive(Debug, Default)]
+struct ServedCollection {
+    /// A source's upper, and the version that set it, which is 0 for a table.
+    upper: Timestamp,
+    version: u64,
+    /// The cursors that have had a frame with the collection, since its arrival and the latest snapshot.
+    watchers: CursorSet,
+}
 
 #[derive(Debug, Default)]
 pub struct PublishedPartition {
-    /// Changes with every update and is never reused, even across snapshots.
-    pub revision: u64,
-    pub first_revision: u64,
-    pub version: u64,
-    pub table_upper: Timestamp,
-    pub lagging_tables: Vec<(CollectionId, Timestamp)>,
-    /// The served collections. A source has its upper and the version that set it.
-    pub collections: FxHashMap<CollectionId, Option<(Timestamp, u64)>>,
-    /// Changes other than commits, with the revision of each.
-    pub changes: RecentChanges,
-    pub commits: RecentChanges,
-    pub sinces: CollectionTimes,
-    pub sinces_revision: u64,
+    /// The number of applied updates. The first is a snapshot, so a new cursor cannot read `log`.
+    revision: u64,
+    version: u64,
+    table_upper: Timestamp,
+    lagging_tables: Vec<(CollectionId, Timestamp)>,
+    collections: FxHashMap<CollectionId, ServedCollection>,
+    log: ChangeLog,
+    /// With the revision that set them.
+    sinces: Option<(u64, CollectionTimes)>,
+    cursors: Slab<Cursor>,
+    /// The cursors that are not urgent.
+    paced_cursors: CursorSet,
 }
 
 impl PublishedPartition {
-    pub fn new(revision: u64) -> Self {
-        let mut partition = Self { first_revision: revision, ..Self::default() };
-        partition.changes.complete_after = revision;
-        partition.commits.complete_after = revision;
-        partition
+    pub fn iter_cursors(&self) -> impl Iterator<Item = &Cursor> {
+        self.cursors.iter().map(|(_, cursor)| cursor)
     }
 
-    pub fn apply_update(&mut self, revision: u64, update: FrontierUpdate) {
-        (self.revision, self.version) = (revision, update.version);
+    /// Returns whether it has neither a cursor nor a snapshot.
+    pub fn is_empty(&self) -> bool {
+        self.cursors.is_empty() && self.revision == 0
+    }
+
+    pub fn add_cursor(&mut self, cursor: Cursor) -> CursorIndex {
+        let index = self.cursors.insert(cursor);
+        self.paced_cursors.insert(index);
+        index
+    }
+
+    pub fn remove_cursor(&mut self, index: CursorIndex) {
+        self.paced_cursors.remove(index);
+        for id in self.cursors.remove(index).collections {
+            if let Some(collection) = self.collections.get_mut(&id) {
+                collection.watchers.remove(index);
+            }
+        }
+    }
+
+    pub fn forget_sinces(&mut self) {
+        self.sinces = None;
+    }
+
+    /// Passes each cursor that `update` makes urgent to `handle_urgent`, with its subscriber.
+    pub fn apply_update(
+        &mut self,
+        update: FrontierUpdate,
+        mut handle_urgent: impl FnMut(Caller, CursorIndex),
+    ) {
+        if self.revision == 0 && !update.is_snapshot {
+            return;
+        }
+        (self.revision, self.version) = (self.revision + 1, update.version);
         (self.table_upper, self.lagging_tables) = (update.table_upper, update.lagging_tables);
         if let Some(sinces) = update.sinces {
-            (self.sinces, self.sinces_revision) = (sinces, revision);
+            self.sinces = Some((self.revision, sinces));
         }
-        for (collection, change) in update.changes {
-            self.record_change(collection, change);
+        let mut urgent = CursorSet::default();
+        if update.is_snapshot {
+            self.collections =
+                FxHashMap::with_capacity_and_hasher(update.changes.len(), Default::default());
+            self.log.restart();
+            urgent.insert_all(&self.paced_cursors);
         }
+        for (id, change) in update.changes {
+            self.apply_change(id, change);
+        }
+        if !self.paced_cursors.is_empty() {
+            let tables = update.committed_tables.iter().filter_map(|id| self.collections.get(id));
+            tables.for_each(|table| urgent.insert_all(&table.watchers));
+        }
+        let handle_removed = |index| handle_urgent(self.cursors[index].subscriber, index);
+        self.paced_cursors.remove_all(&urgent, handle_removed);
     }
 
-    /// Records a change of the current revision.
-    fn record_change(&mut self, collection: CollectionId, change: FrontierChange) {
-        match change {
-            FrontierChange::TableCommitted => return self.commits.push(self.revision, collection),
-            FrontierChange::TableAdded => self.collections.insert(collection, None),
-            FrontierChange::SourceUpper(upper) => {
-                self.collections.insert(collection, Some((upper, self.version)))
+    fn apply_change(&mut self, collection: CollectionId, change: FrontierChange) {
+        let (source_upper, watchers) = match change {
+            FrontierChange::TableAdded => {
+                self.collections.entry(collection).or_default();
+                return;
             }
-            FrontierChange::Departed => self.collections.remove(&collection),
+            FrontierChange::SourceUpper(upper) => {
+                let source = self.collections.entry(collection).or_default();
+                (source.upper, source.version) = (upper, self.version);
+                (Some(upper), source.watchers.clone())
+            }
+            FrontierChange::Departed => {
+                (None, self.collections.remove(&collection).unwrap_or_default().watchers)
+            }
         };
-        self.changes.push(self.revision, collection);
-    }
-}
-
-#[derive(Debug, Default)]
-pub struct RecentChanges {
-    entries: VecDeque<(u64, CollectionId)>,
-    /// Every change above this revision is in `entries`.
-    complete_after: u64,
-}
-
-impl RecentChanges {
-    fn push(&mut self, revision: u64, collection: CollectionId) {
-        if self.entries.len() == MAX_RECENT_CHANGES
-            && let Some((evicted, _)) = self.entries.pop_front()
-        {
-            self.complete_after = evicted;
+        if !watchers.is_empty() {
+            let positions = self.cursors.iter().map(|(_, cursor)| cursor.log_position);
+            let get_lowest_position = || positions.min().unwrap_or_default();
+            self.log.push(Change { collection, source_upper, watchers }, get_lowest_position);
         }
-        self.entries.push_back((revision, collection));
     }
 
-    /// Returns the changes above `revision`, or `None` if some were evicted.
-    pub fn iter_after(&self, revision: u64) -> Option<impl Iterator<Item = CollectionId>> {
-        let newer = self.entries.iter().rev().take_while(move |(changed, _)| *changed > revision);
-        (revision >= self.complete_after).then(|| newer.map(|(_, collection)| *collection))
+    /// Returns whether `take_frontier` has anything for the cursor.
+    pub fn has_news(&self, index: CursorIndex) -> bool {
+        let cursor = &self.cursors[index];
+        cursor.sent_revision < self.revision && (self.sinces.is_some() || !cursor.include_sinces)
     }
+
+    /// Returns the cursor's part of a frame, and makes it no longer urgent.
+    pub fn take_frontier(
+        &mut self,
+        partition: GroupId,
+        index: CursorIndex,
+    ) -> Option<PartitionFrontier> {
+        self.paced_cursors.insert(index);
+        if !self.has_news(index) {
+            return None;
+        }
+        let (source_uppers, departed) = self.take_changes(index);
+        let cursor = &mut self.cursors[index];
+        let is_watched = |(id, _): &&(CollectionId, Timestamp)| {
+            self.collections.get(id).is_some_and(|table| table.watchers.contains(index))
+        };
+        let sinces = match &self.sinces {
+            Some((revision, sinces))
+                if cursor.include_sinces && *revision > cursor.sent_revision =>
+            {
+                select_times(sinces, &cursor.collections)
+            }
+            _ => CollectionTimes::default(),
+        };
+        (cursor.version, cursor.sent_revision) = (cursor.version.max(self.version), self.revision);
+        Some(PartitionFrontier {
+            partition,
+            version: self.version,
+            table_upper: self.table_upper,
+            lagging_tables: self.lagging_tables.iter().filter(is_watched).copied().collect(),
+            source_uppers,
+            departed,
+            sinces,
+        })
+    }
+
+    /// Returns the source uppers and the departures that the cursor's subscriber lacks.
+    fn take_changes(&mut self, index: CursorIndex) -> (CollectionTimes, Vec<CollectionId>) {
+        let cursor = &mut self.cursors[index];
+        let (mut source_uppers, mut departed) = (Vec::new(), std::mem::take(&mut cursor.masked));
+        let position = std::mem::replace(&mut cursor.log_position, self.log.end());
+        if let Some(changes) = self.log.iter_from(position) {
+            for change in changes.filter(|change| change.watchers.contains(index)) {
+                match change.source_upper {
+                    Some(upper) => source_uppers.push((change.collection, upper)),
+                    None => departed.push(change.collection),
+                }
+            }
+            source_uppers.sort_unstable_by_key(|(source, upper)| (*source, Reverse(*upper)));
+            source_uppers.dedup_by_key(|(source, _)| *source);
+        } else {
+            for id in &cursor.collections {
+                let Some(collection) = self.collections.get_mut(id) else {
+                    departed.push(*id);
+                    continue;
+                };
+                collection.watchers.insert(index);
+                if collection.version > cursor.version {
+                    source_uppers.push((*id, collection.upper));
+                }
+            }
+        }
+        if !departed.is_empty() {
+            departed.sort_unstable();
+            departed.dedup();
+            cursor.collections.retain(|id| departed.binary_search(id).is_err());
+        }
+        (CollectionTimes::new(source_uppers), departed)
+    }
+}
+
+fn select_times(times: &CollectionTimes, collections: &[CollectionId]) -> CollectionTimes {
+    let find_time = |id| Some(times[times.binary_search_by_key(id, |(other, _)| *other).ok()?]);
+    collections.iter().filter_map(find_time).collect()
 }

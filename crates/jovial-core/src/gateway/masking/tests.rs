@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use jovial_link::WriteBudget;
 use jovial_proto::control::{CollectionEntry, Predecessor};
 use jovial_proto::data::{Attempt, Outcome, TransactionPart};
 use jovial_proto::frontier::PartitionSubscription;
@@ -247,7 +246,11 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
 fn publish_no_frontier_of_collection_whose_drop_was_lost() {
     let fixture = Fixture::new("tenant:acme");
     fixture.update_catalog(&[SOURCE], None);
-    let mut publisher = Publisher::new(WriteBudget::new(10_000));
+    let mut publisher = Publisher::default();
+    let collections = vec![SOURCE, ACME_TABLE];
+    let partitions = vec![PartitionSubscription { partition: PARTITION, version: 0, collections }];
+    let masked = fixture.filter.check_subscription(&fixture.requester, &partitions).unwrap();
+    publisher.subscribe(Caller::new(ConnectionId(1), 1), partitions, true, &masked);
     publisher.apply_update(FrontierUpdate {
         partition: PARTITION,
         is_snapshot: true,
@@ -256,14 +259,11 @@ fn publish_no_frontier_of_collection_whose_drop_was_lost() {
             (SOURCE, FrontierChange::SourceUpper(Timestamp(5))),
             (ACME_TABLE, FrontierChange::TableAdded),
         ],
+        sinces: Some(Default::default()),
         ..FrontierUpdate::default()
     });
-    let collections = vec![SOURCE, ACME_TABLE];
-    let partitions = vec![PartitionSubscription { partition: PARTITION, version: 0, collections }];
-    let masked = fixture.filter.check_subscription(&fixture.requester, &partitions).unwrap();
-    publisher.subscribe(Caller::new(ConnectionId(1), 1), partitions, true, &masked);
     let mut frames = Vec::new();
-    publisher.poll(Duration::ZERO, &mut frames);
+    publisher.poll(Duration::ZERO, Duration::ZERO, &mut frames);
     let frontier = &frames[0].1.partitions[0];
     assert_eq!((&frontier.departed[..], &frontier.source_uppers[..]), (&[SOURCE][..], &[][..]));
 }
