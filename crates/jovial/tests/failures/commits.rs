@@ -361,7 +361,6 @@ async fn refuse_freshest_read_of_dropped_table_on_deposed_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the row was inserted over the storage quota")]
 async fn refuse_ordinary_table_as_stream_table_over_storage_quota() {
     let store = Store::start().await;
     let tables = store.create_tables("t", 1, Duration::ZERO).await;
