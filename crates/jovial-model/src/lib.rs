@@ -18,6 +18,7 @@ mod forced_recovery;
 mod gateways;
 mod histories;
 mod holds;
+mod locks;
 mod mirrors;
 mod moves;
 mod origins;

@@ -52,6 +52,10 @@ pub enum Property {
     StreamPrefix,
     /// No transaction of a stream's earlier epoch commits after the stream was opened again.
     StreamFencing,
+    /// Some step is enabled while a transaction is unfinished and its process runs.
+    NoDeadlock,
+    /// No lock is granted ahead of an older request, and no write spoils an older transaction's lock.
+    OldestFirst,
 }
 
 /// Returns the first property that is paired with `true`.
