@@ -32,6 +32,8 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("OpenWriterRequest", &["lease", "source"]),
     ("CloseWriterRequest", &["lease", "source_id", "generation"]),
     ("AppendRequest", &["lease", "source_id", "generation", "expected_upper", "new_upper"]),
+    ("AdvanceSourcesRequest", &["lease", "writers", "new_upper"]),
+    ("WriterId", &["source_id", "generation"]),
     ("UpdateBatch", &["timestamp", "keys"]),
 ];
 

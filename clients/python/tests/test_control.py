@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -187,6 +187,29 @@ def test_append_by_compare_and_set(client: jovial.Client, source: str) -> None:
     ]
     with pytest.raises(jovial.CompactedError):
         read_source(client, source, 6)
+
+
+def test_advance_idle_sources_in_one_call(client: jovial.Client, source: str) -> None:
+    names = [f"{source}-{index}" for index in range(4)]
+    client.create_collections(*names, kind="source")
+    with client.open_lease("writer") as lease, client.open_lease("other") as other:
+        writers = [lease.open_writer(name) for name in names]
+        foreign = other.open_writer(names[1])
+        writers[2].close()
+        errors = {}
+
+        def advance_during_append() -> Iterator[tuple[str, str, int, int]]:
+            errors.update(lease.advance_sources(writers, 5))
+            yield ("key", "value", 1, 1)
+
+        writers[3].append(advance_during_append(), 2)
+        assert list(errors) == writers[1:3]
+        assert all(isinstance(error, jovial.FencedError) for error in errors.values())
+        assert [writer.upper for writer in writers] == [5, 0, 0, 2]
+        assert lease.advance_sources(writers[::3], 4) == {}
+        with pytest.raises(jovial.InvalidError, match="another lease"):
+            lease.advance_sources([foreign], 9)
+    assert [client.describe_collection(name).upper for name in names] == [5, 0, 0, 4]
 
 
 def test_append_more_than_one_message_atomically(client: jovial.Client, source: str) -> None:

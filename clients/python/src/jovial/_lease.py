@@ -13,7 +13,7 @@ from jovial._monitor import start_thread
 from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
 from jovial._types import Data, Position, Snapshot, Target, get_history_versions
-from jovial._writer import Writer
+from jovial._writer import Writer, advance_writers
 from jovial.v1 import control_pb2 as control
 from jovial.v1 import session_pb2 as api
 
@@ -213,6 +213,16 @@ class Lease:
             lease=self._route.lease_handle, source=source, expected_generation=expected_generation
         )
         return Writer(self._route, source, self._route.mutate(request, control.OpenWriterResponse))
+
+    def advance_sources(
+        self, writers: Iterable[Writer], new_upper: int
+    ) -> dict[Writer, JovialError]:
+        """Raises the uppers of this lease's `writers` in one call. Returns those that failed.
+
+        Skips a writer whose append is in progress, or raised `IndeterminateError` and has not been
+        repeated. So a timer may pass all writers.
+        """
+        return advance_writers(self._route, writers, new_upper)
 
 
 class Leadership(Lease):

@@ -5,7 +5,15 @@ from collections.abc import Iterable, Iterator
 from typing import Self
 
 from jovial._connection import Route, Session
-from jovial._errors import JovialError, OverloadedError, UnavailableError
+from jovial._errors import (
+    ERRORS_BY_KIND,
+    ConflictError,
+    IndeterminateError,
+    InvalidError,
+    JovialError,
+    OverloadedError,
+    UnavailableError,
+)
 from jovial._types import Data, require_arguments
 from jovial._writes import PART_BYTES, WRITE_OVERHEAD_BYTES
 from jovial.v1 import control_pb2 as control
@@ -23,9 +31,11 @@ class Writer:
         self.source = source
         self.generation = response.generation
         self.upper = response.upper
-        """The upper at the opening, or after this handle's last successful append."""
+        """The upper at the opening, or after this handle's last successful append or advance."""
         self._route = route
         self._source_id = response.source_id
+        self._is_idle = True
+        """No append is in progress, and the latest one needs no repeat."""
 
     def __enter__(self) -> Self:
         return self
@@ -56,6 +66,23 @@ class Writer:
         that upper to `readable_from` raise `CompactedError`.
         """
         require_arguments(new_upper=new_upper)
+        was_idle, self._is_idle = self._is_idle, False
+        try:
+            self._send_append(updates, new_upper, expected_upper, readable_from)
+        except IndeterminateError:
+            raise
+        except Exception as error:
+            self._is_idle = was_idle or isinstance(error, ConflictError)
+            raise
+        self.upper, self._is_idle = new_upper, True
+
+    def _send_append(
+        self,
+        updates: Iterable[SourceUpdate],
+        new_upper: int,
+        expected_upper: int | None,
+        readable_from: int | None,
+    ) -> None:
         parts = [
             control.AppendRequest(
                 lease=self._route.lease_handle,
@@ -74,7 +101,28 @@ class Writer:
             self._route.retry(
                 lambda session, _: _send_parts(session, parts), (OverloadedError, UnavailableError)
             )
-        self.upper = new_upper
+
+
+def advance_writers(
+    route: Route, writers: Iterable[Writer], new_upper: int
+) -> dict[Writer, JovialError]:
+    """Implements `Lease.advance_sources`."""
+    require_arguments(new_upper=new_upper)
+    idle_writers = [writer for writer in writers if writer._is_idle]
+    for writer in idle_writers:
+        if writer._route is not route:
+            raise InvalidError(f"the writer belongs to another lease: source={writer.source}")
+    ids = [control.WriterId(source_id=it._source_id, generation=it.generation) for it in idle_writers]
+    request = control.AdvanceSourcesRequest(
+        lease=route.lease_handle, writers=ids, new_upper=new_upper
+    )
+    results = route.repeat_change(request, control.AdvanceSourcesResponse).results
+    errors = {}
+    for writer, result in zip(idle_writers, results, strict=True):
+        writer.upper = max(writer.upper, result.upper)
+        if result.error:
+            errors[writer] = ERRORS_BY_KIND[result.error](result.message)
+    return errors
 
 
 def _send_parts(session: Session, parts: list[control.AppendRequest]) -> None:

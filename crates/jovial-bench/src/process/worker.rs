@@ -1,10 +1,14 @@
 //! A worker: owns sources through write handles, and advances each one's upper periodically.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use jovial_check::history::{Call, Reply};
-use jovial_client::{AppendError, Error, ErrorKind, Lease, WriteHandle};
+use futures::StreamExt;
+use jovial_check::history::{Call, CallId, Reply};
+use jovial_client::{
+    AdvanceOutcome, AppendError, Error, ErrorKind, Lease, Rows, Timestamp, WriteHandle,
+};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio_util::task::TaskTracker;
@@ -100,29 +104,85 @@ impl Worker {
         Ok(writers.insert(Arc::new(Writers { lease, handles })).clone())
     }
 
-    /// Starts an append for each source once per interval, each at its own random phase.
+    /// Gives each source one turn per interval, at its own random phase, in which it may append rows.
+    /// Once per interval, one advance serves the sources that lack rows in their previous or next turn.
     async fn schedule_appends(&'static self, appends: &TaskTracker) -> Result<()> {
-        let interval = Micros::from(self.context.workload().sources.append_interval_ms) * 1000;
-        let mut rng = self.context.create_rng("phases");
-        let mut phases: Vec<(Micros, usize)> =
-            (0..self.sources.len()).map(|index| (rng.random_range(0..interval), index)).collect();
+        let settings = &self.context.workload().sources;
+        let interval = Micros::from(settings.append_interval_ms) * 1000;
+        let (mut rng, source_count) = (self.context.create_rng("phases"), self.sources.len());
+        let mut phases =
+            Vec::from_iter((0..source_count).map(|it| (rng.random_range(1..interval), it)));
         phases.sort_unstable();
         let mut timer = PreciseTimer::new(self.context.settings.clock)?;
-        let mut cycle_time = self.context.now();
+        let mut cycle_time = self.context.now() + rng.random_range(0..interval);
+        let mut had_rows = vec![false; source_count];
         while !phases.is_empty() {
-            for &(phase, index) in &phases {
-                let scheduled_time = cycle_time + phase;
-                timer.sleep_until(scheduled_time).await?;
-                let is_empty = !rng.random_bool(self.context.workload().sources.nonempty_fraction);
-                appends.spawn(async move {
-                    let result = self.advance_source(index, scheduled_time, is_empty).await;
-                    let kind = OperationKind::Append;
-                    self.context.measure_row_operation(kind, scheduled_time, &result, is_empty);
-                });
+            let has_rows = Vec::from_iter(
+                (0..source_count).map(|_| rng.random_bool(settings.nonempty_fraction)),
+            );
+            timer.sleep_until(cycle_time).await?;
+            let idle = (0..source_count).filter(|index| !had_rows[*index] || !has_rows[*index]);
+            appends.spawn(self.advance_idle_sources(idle.collect(), cycle_time, appends.clone()));
+            for &(phase, index) in phases.iter().filter(|(_, index)| has_rows[*index]) {
+                timer.sleep_until(cycle_time + phase).await?;
+                appends.spawn(self.measure_append(index, cycle_time + phase, false));
             }
-            cycle_time += interval;
+            (cycle_time, had_rows) = (cycle_time + interval, has_rows);
         }
         std::future::pending().await
+    }
+
+    async fn measure_append(&self, index: usize, scheduled_time: Micros, is_empty: bool) {
+        let result = self.advance_source(index, scheduled_time, is_empty).await;
+        self.context.measure_row_operation(
+            OperationKind::Append,
+            scheduled_time,
+            &result,
+            is_empty,
+        );
+    }
+
+    /// Advances the sources at `indexes` together. One that is busy or fails gets an append of its own.
+    async fn advance_idle_sources(
+        &'static self,
+        indexes: Vec<usize>,
+        scheduled_time: Micros,
+        appends: TaskTracker,
+    ) {
+        let append_alone =
+            |index| drop(appends.spawn(self.measure_append(index, scheduled_time, true)));
+        let Some(writers) = self.writers.try_lock().ok().and_then(|writers| writers.clone()) else {
+            return indexes.into_iter().for_each(append_alone);
+        };
+        let (context, start_time) = (self.context, self.context.now());
+        let (mut advances, mut pending) = (Vec::new(), Vec::new());
+        for index in indexes {
+            let Ok(lock) = self.sources[index].last_append_time.try_lock() else {
+                append_alone(index);
+                continue;
+            };
+            let (call_id, uppers, _) = self.record_append(&writers, index, true);
+            advances.push((&writers.handles[index], uppers.end));
+            pending.push(Some((index, call_id, lock)));
+        }
+        let mut results = context.client.stream_advances(&advances);
+        while let Some((position, result)) = results.next().await {
+            let (index, call_id, mut last_append_time) =
+                pending[position].take().expect("each advance has one result");
+            let reply = match result {
+                Ok(AdvanceOutcome::Advanced) => Ok(Reply::Done),
+                Ok(AdvanceOutcome::Skipped) => Err(ErrorKind::Unavailable),
+                Err(error) => Err(Error::from(error).kind),
+            };
+            let is_advanced = reply.is_ok();
+            context.history.record_reply(call_id, reply);
+            if is_advanced {
+                *last_append_time = start_time;
+                context.measure_row_operation(OperationKind::Append, scheduled_time, &Ok(()), true);
+            } else {
+                append_alone(index);
+            }
+        }
     }
 
     /// Returns once an append that started at or after `scheduled_time` has succeeded. So after a
@@ -158,12 +218,13 @@ impl Worker {
         Ok(())
     }
 
-    async fn append(
+    /// Records the call of the next append to a source. Returns its id, its uppers and its updates.
+    fn record_append(
         &self,
         writers: &Writers,
         index: usize,
         is_empty: bool,
-    ) -> Result<(), AppendError> {
+    ) -> (CallId, Range<Timestamp>, Vec<(Timestamp, Rows)>) {
         let (handle, history) = (&writers.handles[index], &self.context.history);
         let expected_upper = handle.upper();
         let new_upper = self.context.client.estimate_timestamp().max(expected_upper.next());
@@ -176,13 +237,24 @@ impl Worker {
             new_upper: new_upper.0,
             updates: updates.iter().map(|(time, rows)| (time.0, convert_rows(rows))).collect(),
         });
-        let result = handle.compare_and_append(expected_upper, new_upper, updates).await;
+        (call_id, expected_upper..new_upper, updates)
+    }
+
+    async fn append(
+        &self,
+        writers: &Writers,
+        index: usize,
+        is_empty: bool,
+    ) -> Result<(), AppendError> {
+        let (call_id, uppers, updates) = self.record_append(writers, index, is_empty);
+        let result =
+            writers.handles[index].compare_and_append(uppers.start, uppers.end, updates).await;
         let reply = result.clone().map(|()| Reply::Done);
-        history.record_reply(call_id, reply.map_err(|error| Error::from(error).kind));
+        self.context.history.record_reply(call_id, reply.map_err(|error| Error::from(error).kind));
         result
     }
 
-    fn draw_rows(&self) -> jovial_client::Rows {
+    fn draw_rows(&self) -> Rows {
         let row_count = self.context.workload().sources.rows_per_append;
         encode_rows(&self.rows.lock().draw_insertions(row_count))
     }

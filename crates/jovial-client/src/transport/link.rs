@@ -472,7 +472,8 @@ impl Shared {
     /// Returns the id of the queued request. On an error, none of it was sent.
     ///
     /// A deferrable request waits for another write only while an earlier one is unanswered, as in
-    /// Nagle's algorithm. So a caller that awaits each in turn never waits.
+    /// Nagle's algorithm. So a caller that awaits each in turn never waits. Otherwise the link's task
+    /// writes it, together with those that its caller queues before it yields.
     fn enqueue_request(
         &self,
         state: &mut State,
@@ -487,8 +488,9 @@ impl Shared {
             deadline.and_then(|deadline| u32::try_from((deadline - now).as_millis()).ok());
         // A tuple has the encoding of `RequestFrame`, and borrows the request.
         let frame = (state.last_id, timeout_ms.unwrap_or(RequestFrame::NO_TIMEOUT), request);
-        let byte_count = if expectation == Expectation::Deferrable && session.deferrable_count > 0 {
-            session.flush_at.get_or_insert(now + MAX_DEFERRAL);
+        let byte_count = if expectation == Expectation::Deferrable {
+            let delay = if session.deferrable_count > 0 { MAX_DEFERRAL } else { Duration::ZERO };
+            session.flush_at.get_or_insert(now + delay);
             session.sender.enqueue(&frame)?
         } else {
             session.flush_at = None;

@@ -1,7 +1,7 @@
 //! Chooses the gateway of one send. It has no I/O, and a wrong choice only costs time.
 
 use jovial_proto::control::{GroupPlacement, Topology};
-use jovial_proto::data::DataRequest;
+use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::read::ReadTime;
 use jovial_proto::{MIN_BULK_BYTES, Request};
 use jovial_types::{GroupId, NodeId};
@@ -12,6 +12,8 @@ pub enum Affinity {
     /// A near follower, which completes a mutation in one round trip between nodes. The leader
     /// needs two.
     Follower,
+    /// The best gateway whatever the partition, so that a request to each partition shares one packet.
+    FirstGateway,
     /// A near node, whose forward also obtains the floor. The leader saves a hop if it is near too.
     NearLeader,
     /// The leader at any distance, since a gateway could only add a hop.
@@ -24,6 +26,10 @@ impl Affinity {
     pub fn of_request(request: &Request, request_bytes: usize) -> Self {
         let Request::Data(request) = request else { return Self::Leader };
         match request {
+            DataRequest::Mutate {
+                mutation: Mutation::AdvanceSources(_) | Mutation::AdvanceHolds { .. },
+                ..
+            } if request_bytes < MIN_BULK_BYTES => Self::FirstGateway,
             DataRequest::Commit { .. } | DataRequest::Mutate { .. }
                 if request_bytes < MIN_BULK_BYTES =>
             {
@@ -37,6 +43,7 @@ impl Affinity {
             | DataRequest::Describe { .. }
             | DataRequest::ListHolds { .. }
             | DataRequest::Reserve { .. }
+            | DataRequest::MutateEach { .. }
             | DataRequest::AwaitReader { .. } => Self::Leader,
         }
     }
@@ -82,6 +89,12 @@ impl Destination {
         Self { affinity: Affinity::of_request(request, request_bytes), groups }
     }
 
+    /// Returns the gateway that wins a tie, modulo their number, so that equally good ones share the groups.
+    pub fn get_gateway_offset(&self) -> usize {
+        let group = self.groups.first().filter(|_| self.affinity != Affinity::FirstGateway);
+        group.map_or(0, |group| group.0 as usize)
+    }
+
     /// Returns the cost of a send to `node`, which is in `tier` of distance. Lower is better.
     pub fn get_cost(&self, topology: &Topology, node: NodeId, tier: u32) -> (u32, u32) {
         let get_role_cost = |(index, group): (usize, &GroupId)| match (
@@ -91,7 +104,7 @@ impl Destination {
             (Affinity::Follower, Role::None) => 1,
             // Only the lowest partition waits for a floor, which takes its leader a round trip.
             (Affinity::Follower, Role::Leader) if index == 0 => 1 + self.groups.len() as u32,
-            (Affinity::Follower, _) | (_, Role::Leader) => 0,
+            (Affinity::Follower | Affinity::FirstGateway, _) | (_, Role::Leader) => 0,
             (_, Role::Follower) => 1,
             (_, Role::None) => 2,
         };

@@ -246,9 +246,7 @@ impl Router {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let direct =
             rejecters.is_empty().then(|| state.use_direct_link(destination, now)).flatten();
-        // Equally good gateways share the groups.
-        let offset = destination.groups.first().map_or(0, |group| group.0 as usize);
-        let count = state.gateways.len();
+        let (offset, count) = (destination.get_gateway_offset(), state.gateways.len());
         let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
         let best = gateways.min_by_key(|gateway| {
             (

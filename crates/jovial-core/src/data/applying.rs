@@ -145,7 +145,7 @@ impl DataPlane {
                     self.outbox.send_when_published(now, closed, Outgoing::Message(node, message));
                 }
             }
-            Applied::Blocked | Applied::Done => {}
+            Applied::Blocked | Applied::Done | Applied::Each(_) => {}
         }
     }
 

@@ -15,6 +15,7 @@ mod credits;
 mod floor_queue;
 mod forwarding;
 mod leader;
+mod merging;
 mod message;
 mod mirroring;
 mod outbox;
@@ -37,6 +38,7 @@ use self::applying::PartitionReplica;
 use self::floor_queue::{FloorQueue, Waiter};
 use self::forwarding::ForwardedRequests;
 use self::leader::{Context, Exports, Leader};
+use self::merging::MergedRequests;
 pub use self::message::{DataMessage, Forward, PartitionRequest, PartitionResponse, Pull};
 use self::outbox::{Outbox, Outgoing};
 use self::reads::ReadRouting;
@@ -99,6 +101,7 @@ pub struct DataPlane {
     /// Of followers too, so that the first report of a new leader has them.
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     deferral: Deferral,
+    merged: MergedRequests,
     is_stopping: bool,
     next_follow_at: Monotonic,
     next_check_at: Monotonic,
@@ -151,6 +154,7 @@ impl DataPlane {
             queue: GatewayQueue::default(),
             admission: LeaderAdmission::new(config.node, AdmissionLimits::default()),
             deferral: Deferral::default(),
+            merged: MergedRequests::default(),
             tenant_bytes: BTreeMap::new(),
             is_stopping: false,
             next_follow_at: now.monotonic,

@@ -11,7 +11,7 @@ use super::outbox::Outgoing;
 use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
 use crate::partition::{Command, Decision};
 use crate::transaction::CoordinatorAction;
-use crate::{Caller, Monotonic, Now, Output, PeerMessage, PlaneKind};
+use crate::{Caller, ConnectionId, Monotonic, Now, Output, PeerMessage, PlaneKind};
 
 impl DataPlane {
     pub(super) fn handle_data_message(
@@ -268,6 +268,14 @@ impl DataPlane {
             let (to, message) = match outgoing {
                 Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
                     (gateway, DataMessage::Reply { request_id, result })
+                }
+                Outgoing::Reply(
+                    caller @ Caller { connection: ConnectionId::INTERNAL, .. },
+                    result,
+                ) => {
+                    self.merged.split_reply(caller, result).for_each(|it| self.outbox.send(it));
+                    has_local_work = true;
+                    continue;
                 }
                 Outgoing::Reply(caller, result) => {
                     outputs.push(Output::Reply { caller, result: result.map(Response::Data) });

@@ -15,7 +15,6 @@ use super::validation::validate_share;
 use super::{
     DataMessage, DataPlane, Forward, PartitionReplica, PartitionResponse, validate_request,
 };
-use crate::gateway::MAX_DEFERRAL;
 use crate::partition::{Command, Transaction, TransactionId};
 use crate::timeline::Batch;
 use crate::transaction::Reservation;
@@ -37,6 +36,7 @@ pub(super) fn get_partition(request: &DataRequest) -> Option<GroupId> {
         DataRequest::Commit { parts, .. } => Some(parts[0].partition),
         DataRequest::Read(read) => Some(read.partition),
         DataRequest::Mutate { partition, .. }
+        | DataRequest::MutateEach { partition, .. }
         | DataRequest::Describe { partition, .. }
         | DataRequest::ListHolds { partition, .. }
         | DataRequest::AwaitReader { partition, .. }
@@ -46,7 +46,10 @@ pub(super) fn get_partition(request: &DataRequest) -> Option<GroupId> {
 
 pub(super) fn needs_floor(request: &DataRequest) -> bool {
     match request {
-        DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::GetTimestamp => true,
+        DataRequest::Commit { .. }
+        | DataRequest::Mutate { .. }
+        | DataRequest::MutateEach { .. }
+        | DataRequest::GetTimestamp => true,
         DataRequest::Read(read) => read.needs_floor(),
         DataRequest::Describe { .. }
         | DataRequest::ListHolds { .. }
@@ -58,16 +61,20 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
 
 /// Returns `false` for holds and for cleanups, which reads and backups need.
 fn changes_collections(mutation: &Mutation) -> bool {
-    use Mutation::{Append, OpenWriters, RestoreMetadata, SetMetadata};
+    use Mutation::{AdvanceSources, Append, OpenWriters, RestoreMetadata, SetMetadata};
     mutation.adds_rows()
         || matches!(
             mutation,
-            OpenWriters(_) | Append(_) | SetMetadata { .. } | RestoreMetadata { .. }
+            OpenWriters(_)
+                | Append(_)
+                | AdvanceSources(_)
+                | SetMetadata { .. }
+                | RestoreMetadata { .. }
         )
 }
 
 impl DataPlane {
-    fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
+    pub(super) fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
         let replica = self.partitions.get_mut(&partition);
         replica.and_then(|replica| replica.leader.as_mut()).ok_or_else(|| {
             let leader = self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
@@ -76,7 +83,7 @@ impl DataPlane {
     }
 
     /// Refuses, for the leader of `id`, what it cannot afford to log.
-    fn check_capacity(
+    pub(super) fn check_capacity(
         &mut self,
         id: GroupId,
         attempt: &Attempt,
@@ -174,7 +181,7 @@ impl DataPlane {
         self.send_request(now, caller, leader, request)
     }
 
-    fn send_request(
+    pub(super) fn send_request(
         &mut self,
         now: Now,
         caller: Caller,
@@ -191,14 +198,6 @@ impl DataPlane {
             }
         }
         Ok(())
-    }
-
-    fn send_held_requests(&mut self, now: Now, leader: NodeId) {
-        for (caller, request) in self.deferral.take_held(leader) {
-            if let Err(rejection) = self.send_request(now, caller, leader, request) {
-                self.outbox.reject(caller, rejection);
-            }
-        }
     }
 
     /// Sends the held requests that are due.
@@ -401,28 +400,10 @@ impl DataPlane {
                     .submit_command(Command::Transaction(transaction), Responder::Outcome(caller));
             }
             DataRequest::Mutate { partition, attempt, mutation } => {
-                let is_deferred = self.deferral.deferred_callers.remove(&caller);
-                let may_skip_log = matches!(&mutation, Mutation::DowngradeHoldsUnlogged { sinces, .. }
-                    if self.partitions.get(&partition).is_some_and(|it| it.state.is_below_source_uppers(sinces)));
-                let is_awaited = matches!(&mutation, Mutation::Append(append)
-                    if self.partitions.get(&partition).is_some_and(|it| it.reads.has_parked_on(append.collection)));
-                let leader = self.get_leader(partition)?;
-                let (command, responder) = match mutation {
-                    Mutation::DowngradeHoldsUnlogged { hold, sinces } if may_skip_log => (
-                        Command::AdmitDowngrade(attempt),
-                        Responder::Downgrade(caller, (attempt.lease_token.lease, hold), sinces),
-                    ),
-                    mutation => (Command::Mutate(attempt, mutation), Responder::Outcome(caller)),
-                };
-                if is_deferred && !is_awaited {
-                    leader.proposals.submit_deferred(
-                        now.monotonic + MAX_DEFERRAL,
-                        command,
-                        responder,
-                    );
-                } else {
-                    leader.proposals.submit_command(command, responder);
-                }
+                self.submit_mutation(now.monotonic, (caller, partition), (attempt, mutation))?
+            }
+            DataRequest::MutateEach { partition, mutations } => {
+                self.submit_mutations(now.monotonic, (caller, partition), mutations)?
             }
             DataRequest::Read(read) => self.add_read(now, caller, read, floor),
             DataRequest::AwaitReader { partition, source, above, max_wait } => {

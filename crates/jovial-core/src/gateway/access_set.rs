@@ -102,6 +102,7 @@ impl<'a> AccessSet<'a> {
             | DataRequest::Read(_)
             | DataRequest::AwaitReader { .. }
             | DataRequest::Describe { .. }
+            | DataRequest::MutateEach { .. }
             | DataRequest::ListHolds { .. } => None,
         }
     }
@@ -112,6 +113,8 @@ impl<'a> AccessSet<'a> {
             |collection, access, row_bytes| visit(Touch::new(collection, access, row_bytes));
         match self.0 {
             DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Ok(()),
+            // It has no rows, and its gateway has authorized each mutation.
+            DataRequest::MutateEach { .. } => Ok(()),
             DataRequest::Commit { parts, .. } => {
                 parts.iter().try_for_each(|part| try_visit_part(part, &mut visit))
             }
@@ -131,6 +134,9 @@ impl<'a> AccessSet<'a> {
             DataRequest::Mutate { mutation, .. } => match mutation {
                 Mutation::OpenWriters(sources) => {
                     sources.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))
+                }
+                Mutation::AdvanceSources(advances) => {
+                    advances.iter().try_for_each(|it| touch(it.source, Access::Write, 0))
                 }
                 Mutation::Append(append) => visit(Touch::from_updates(
                     append.collection,

@@ -166,6 +166,10 @@ pub fn authorize_data(
     access_set: &AccessSet<'_>,
     tenants: &TenantIndex,
 ) -> Verdict {
+    // No signature of its lease tokens would be checked.
+    if let DataRequest::MutateEach { .. } = access_set.0 {
+        return require(false, principal, || "merge mutations, which only a gateway does".into());
+    }
     if is_unrestricted(&principal.role) {
         return Ok(());
     }

@@ -1,8 +1,9 @@
 //! Decides which empty appends and downgrades wait in order to share a commit's packets and sync.
 //!
 //! A gateway holds such a request until it has an urgent one for the same leader, and the leader
-//! until the partition's next entry. Only a gateway with many active clients defers anything. A
-//! client that it has only just answered may be waiting for each answer in turn, and is never deferred.
+//! until the partition's next entry. Those that a gateway has held together are merged by partition.
+//! Only a gateway with many active clients defers anything. A client that it has only just answered
+//! may be waiting for each answer in turn, and is never deferred.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,7 +32,7 @@ pub struct Deferral {
 impl Deferral {
     pub fn record_reply(&mut self, now: Monotonic, caller: Caller) {
         self.deferred_callers.remove(&caller);
-        if caller.gateway.is_none() {
+        if caller.gateway.is_none() && caller.connection != ConnectionId::INTERNAL {
             self.answered.retain(|(connection, _)| *connection != caller.connection);
             self.answered.push_back((caller.connection, now));
             if self.answered.len() > BUSY_CLIENT_COUNT {
@@ -54,7 +55,6 @@ impl Deferral {
         caller: Caller,
         request: DataRequest,
     ) {
-        self.deferred_callers.insert(caller);
         self.held
             .entry(leader)
             .or_insert((now + MAX_DEFERRAL, Vec::new()))

@@ -137,6 +137,8 @@ pub enum Command {
     },
     /// A step of the check that follows a forced recovery.
     UpdateLosses(LossUpdate),
+    /// Applies each member as a `Mutate`, or as an `AdmitDowngrade` if it has no mutation. All are deferrable.
+    MutateEach(Vec<(Attempt, Option<Mutation>)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -238,6 +240,8 @@ pub enum Applied {
     /// The command must wait for an undecided transaction. Nothing was recorded.
     Blocked,
     Done,
+    /// For the members of a `MutateEach`.
+    Each(Vec<Applied>),
 }
 
 /// A change that the storage engine or the leader must know of.

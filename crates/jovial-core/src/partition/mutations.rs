@@ -141,6 +141,14 @@ impl Partition {
                 return Ok(Outcome::Missing(missing));
             }
             Mutation::Append(append) => self.append_updates(lease, append, effects)?,
+            Mutation::AdvanceSources(advances) => {
+                let is_refused = |index: &u32| {
+                    self.append_updates(lease, &advances[*index as usize].into(), effects).is_err()
+                };
+                return Ok(Outcome::Refused(
+                    (0..advances.len() as u32).filter(is_refused).collect(),
+                ));
+            }
             Mutation::SetMetadata { collection, expected_version, metadata } => {
                 self.check_metadata_version(*collection, *expected_version)?;
                 let replaced = self.collections[collection].get_metadata_version();

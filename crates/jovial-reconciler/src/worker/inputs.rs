@@ -33,6 +33,8 @@ pub(super) struct ViewInputs {
     passed_timestamp: Option<Timestamp>,
     /// The timestamps that reads of the output wait for.
     awaited_timestamps: BoxStream<'static, Result<Timestamp>>,
+    /// The highest of those so far.
+    awaited_timestamp: Option<Timestamp>,
     /// The upper of the previous batch, unless that had only a part of the updates at its upper.
     complete_upper: Option<Timestamp>,
     /// Lets the view survive a slow rebuild or a store outage while it has no controller.
@@ -74,6 +76,7 @@ impl ViewInputs {
             client: lease.client().clone(),
             awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
             snapshot_timestamp,
+            awaited_timestamp: None,
             complete_upper: None,
             hold,
             downgraded_at: Instant::now(),
@@ -129,10 +132,16 @@ impl ViewInputs {
     }
 
     /// Going on to the present also serves the reads that have arrived since.
-    fn request_progress(&self, awaited: Timestamp) {
+    fn request_progress(&mut self, awaited: Timestamp) {
+        self.awaited_timestamp = self.awaited_timestamp.max(Some(awaited));
         if self.complete_upper.is_none_or(|upper| upper <= awaited) {
             self.listen.request_progress(awaited.max(self.client.estimate_timestamp()));
         }
+    }
+
+    /// Returns whether a read is known to wait for the output to pass `upper`.
+    pub fn has_reader_at(&self, upper: Timestamp) -> bool {
+        self.awaited_timestamp >= Some(upper)
     }
 
     pub fn record_append_latency(&mut self, sample: Duration) {

@@ -6,9 +6,9 @@
 use std::hash::{BuildHasher, RandomState};
 
 use jovial_client::{
-    AppendBatch, AppendError, Collection, CollectionDescription, CollectionId, Error, ErrorKind,
-    Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result, Rows, Scan,
-    Timestamp, WriteHandle,
+    AdvanceOutcome, AppendBatch, AppendError, Collection, CollectionDescription, CollectionId,
+    Error, ErrorKind, Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result,
+    Rows, Scan, Timestamp, WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
@@ -132,6 +132,17 @@ impl ViewOutput {
             }
         }
         Ok(())
+    }
+
+    /// Like `append_updates` with no updates and no waiting read, so it shares packets with the other views.
+    pub async fn advance_upper(&mut self, new_upper: Timestamp) -> Result<()> {
+        let results = self.lease.client().advance_sources(&[(&self.writer, new_upper)]).await;
+        if results == [Ok(AdvanceOutcome::Advanced)] {
+            self.upper = new_upper;
+            METRICS.appends.inc();
+        }
+        // This settles any other result.
+        self.append_updates(Updates::new(), new_upper).await
     }
 
     /// Makes `contents` the output at `timestamp`, which must be at or above the upper, and marks

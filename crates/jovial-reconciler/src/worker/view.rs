@@ -249,11 +249,16 @@ impl ViewTask {
             self.panicked_at.take_if(|timestamp| *timestamp < upper);
             for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
                 self.split_points.begin_batch(upper, &batch);
+                let is_input_idle = batch.updates.is_empty();
                 let updates;
                 (updates, upper) = dataflow.process_batch(batch).await?;
                 let started_at = Instant::now();
-                output.append_updates(updates, upper).await?;
-                inputs.record_append_latency(started_at.elapsed());
+                if is_input_idle && updates.is_empty() && !inputs.has_reader_at(output.upper()) {
+                    output.advance_upper(upper).await?;
+                } else {
+                    output.append_updates(updates, upper).await?;
+                    inputs.record_append_latency(started_at.elapsed());
+                }
                 self.split_points.end_batch();
                 progress.notify_one();
             }

@@ -70,6 +70,7 @@ macro_rules! for_unary_control_calls {
             open_writer(OpenWriterRequest) -> OpenWriterResponse;
             close_writer(CloseWriterRequest) -> CloseWriterResponse;
             append(AppendRequest) -> AppendResponse;
+            advance_sources(AdvanceSourcesRequest) -> AdvanceSourcesResponse;
         }
     };
 }

@@ -3,11 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use futures::FutureExt;
-use jovial_check::history::{self, Call, Event, Failure, Reply};
+use futures::{FutureExt, StreamExt};
+use jovial_check::history::{self, Call, CallId, Event, Failure, Reply};
 use jovial_client::{
-    AppendError, Collection, CollectionId, CollectionKind, KeyRange, Lease, ReadTarget, ReadTime,
-    Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
+    AdvanceOutcome, AppendError, Collection, CollectionId, CollectionKind, KeyRange, Lease,
+    ReadTarget, ReadTime, Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
 };
 
 use super::process::{Process, classify_error};
@@ -16,6 +16,7 @@ use crate::scenario::SourceMode;
 
 /// Few keys, so that conditional transactions conflict.
 const KEY_COUNT: u64 = 6;
+const MAX_IDLE_HANDLE_COUNT: usize = 3;
 const FAR_LEAD: Duration = Duration::from_secs(3600);
 const MAX_READER_WAIT: Duration = Duration::from_millis(200);
 
@@ -73,11 +74,14 @@ pub struct Writer<'a> {
     lease: &'a Lease,
     retractable: RefCell<Updates>,
     handle: Cell<Option<WriteHandle>>,
+    /// Handles that only advances use. Other writers soon supersede some of them.
+    idle_handles: Cell<Vec<WriteHandle>>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(process: &'a Process, lease: &'a Lease) -> Self {
-        Self { process, lease, retractable: RefCell::default(), handle: Cell::default() }
+        let (retractable, handle, idle_handles) = Default::default();
+        Self { process, lease, retractable, handle, idle_handles }
     }
 
     /// Returns a number that no other call returns in this run.
@@ -206,6 +210,15 @@ impl<'a> Writer<'a> {
                 simulation.record_coverage("appends at an offset");
             }
             _ if has_reader => self.append_for_reader(&handle, present).await?,
+            SourceMode::Present if simulation.draw_bool(0.4) => {
+                let advance = self.advance_sources(&handle, present);
+                if simulation.draw_bool(0.5) {
+                    let results = futures::join!(self.append(&handle, present), advance);
+                    results.0.and(results.1)?;
+                } else {
+                    advance.await?;
+                }
+            }
             SourceMode::FarAhead if simulation.draw_bool(0.3) => {
                 self.append(&handle, present + FAR_LEAD).await?;
                 simulation.record_coverage("appends far ahead");
@@ -228,6 +241,63 @@ impl<'a> Writer<'a> {
         let call = Call::OpenWriters { lease: self.lease.id().0, collections: vec![source.id().0] };
         let describe = |it: &WriteHandle| Reply::Writers(vec![(it.generation(), it.upper().0)]);
         self.process.record_operation(call, self.lease.open_writer(&source), describe).await
+    }
+
+    /// Advances `handle` and the idle handles together. Each source's advance is recorded as an append.
+    async fn advance_sources(&self, handle: &WriteHandle, new_upper: Timestamp) -> Result<()> {
+        let (process, mut idle_handles) = (self.process, self.idle_handles.take());
+        if idle_handles.len() < MAX_IDLE_HANDLE_COUNT
+            && process.simulation.scenario.source_mode == SourceMode::Present
+            && process.simulation.draw_bool(0.3)
+        {
+            idle_handles.push(self.open_handle().await?);
+        }
+        let handles = idle_handles.iter().chain([handle]).filter(|it| it.upper() < new_upper);
+        let advances = Vec::from_iter(handles.map(|handle| (handle, new_upper)));
+        let record_call =
+            |(handle, _): &(&WriteHandle, _)| self.record_append(handle, new_upper, Vec::new());
+        let call_ids = Vec::from_iter(advances.iter().map(record_call));
+        let (mut results, mut errors) = (process.client.stream_advances(&advances), Vec::new());
+        while let Some((index, result)) = results.next().await {
+            let (event, reply) = match &result {
+                Ok(AdvanceOutcome::Advanced) => ("advanced sources", Reply::Done),
+                Ok(AdvanceOutcome::Skipped) => {
+                    ("sources that an advance skipped", Reply::Failed(Failure::Other))
+                }
+                Err(error) => {
+                    ("failed advances", Reply::Failed(classify_error(&error.clone().into())))
+                }
+            };
+            process.simulation.record_coverage(event);
+            process.record_reply(call_ids[index], reply);
+            if let Err(AppendError::Other(error)) = result {
+                let handle = advances[index].0;
+                errors.push(((handle.source().id(), handle.generation()), error));
+            }
+        }
+        drop(results);
+        let find_error = |handle: &WriteHandle| {
+            errors.iter().find(|(id, _)| *id == (handle.source().id(), handle.generation()))
+        };
+        idle_handles.retain(|handle| find_error(handle).is_none());
+        self.idle_handles.set(idle_handles);
+        find_error(handle).map_or(Ok(()), |(_, error)| Err(error.clone()))
+    }
+
+    fn record_append(
+        &self,
+        handle: &WriteHandle,
+        new_upper: Timestamp,
+        updates: Vec<(u64, Vec<history::Row>)>,
+    ) -> CallId {
+        self.process.record_call(Call::Append {
+            lease: self.lease.id().0,
+            collection: handle.source().id().0,
+            generation: handle.generation(),
+            expected_upper: handle.upper().0,
+            new_upper: new_upper.0,
+            updates,
+        })
     }
 
     /// Starts a read at `timestamp`, which the source has not reached, waits to be told of it, and
@@ -260,14 +330,8 @@ impl<'a> Writer<'a> {
             Timestamp::MAX => expected_upper.max(process.get_present()),
             _ => new_upper.previous(),
         };
-        let call_id = process.record_call(Call::Append {
-            lease: self.lease.id().0,
-            collection: source.id().0,
-            generation: handle.generation(),
-            expected_upper: expected_upper.0,
-            new_upper: new_upper.0,
-            updates: Vec::from_iter(update.map(|update| (timestamp.0, vec![update.to_history()]))),
-        });
+        let recorded = update.map(|update| (timestamp.0, vec![update.to_history()]));
+        let call_id = self.record_append(handle, new_upper, Vec::from_iter(recorded));
         let updates = Vec::from_iter(update.map(|Update { key, value, diff }| {
             let mut builder = RowsBuilder::default();
             builder.push(&key.to_be_bytes(), &value.to_be_bytes(), diff);

@@ -1,5 +1,5 @@
 use jovial_client::limits::MAX_REQUEST_ROW_BYTES;
-use jovial_client::{AppendError, Error, Row, Rows};
+use jovial_client::{AdvanceOutcome, AppendError, Error, Row, Rows};
 
 use super::*;
 
@@ -115,4 +115,88 @@ async fn report_partly_opened_writers_as_indeterminate() {
     assert_error_kind(lease.open_writers(&[live.clone(), live]).await, ErrorKind::Invalid);
     assert_error_kind(lease.open_writers(&sources[1..]).await, ErrorKind::NotFound);
     assert_error_kind(lease.open_writers(&sources).await, ErrorKind::Indeterminate);
+}
+
+async fn create_sources(fixture: &Fixture, count: usize) -> Vec<Collection> {
+    let build_spec = |index| CollectionSpec::source(format!("t{}/source-{index}", index % 3));
+    fixture.client.create_collections(&Vec::from_iter((0..count).map(build_spec))).await.unwrap()
+}
+
+#[tokio::test]
+async fn advance_each_source_by_its_own_checks() {
+    let fixture = Fixture::start().await;
+    let (client, sources) = (&fixture.client, create_sources(&fixture, 8).await);
+    let mut writers = fixture.lease.open_writers(&sources[..7]).await.unwrap();
+    let closed = client.open_lease(LeaseOptions::new(OwnerKind::Client, "closed")).await.unwrap();
+    writers.push(closed.open_writer(&sources[7]).await.unwrap());
+    closed.close().await.unwrap();
+    fixture.move_collection(&sources[1]).await;
+    fixture.lease.open_writer(&sources[2]).await.unwrap();
+    client.drop_collections(&sources[3..4]).await.unwrap();
+    let mut batch = writers[4].begin_append();
+    batch.write(Timestamp(2), b"key", b"", 1);
+    writers[5].compare_and_append(Timestamp(0), Timestamp(9), Vec::new()).await.unwrap();
+
+    let advances = Vec::from_iter(writers.iter().map(|writer| (writer, Timestamp(5))));
+    let results = client.advance_sources(&advances).await;
+    let mut kinds =
+        Vec::from_iter(results.into_iter().map(|it| it.map_err(|it| Error::from(it).kind)));
+    assert!(kinds.pop().unwrap().is_err(), "a closed lease advanced its source");
+    let (advanced, skipped) = (Ok(AdvanceOutcome::Advanced), Ok(AdvanceOutcome::Skipped));
+    let (fenced, dropped) = (Err(ErrorKind::Fenced), Err(ErrorKind::NotFound));
+    assert_eq!(kinds, [advanced, advanced, fenced, dropped, skipped, skipped, advanced]);
+    batch.compare_and_append(Timestamp(0), Timestamp(3)).await.unwrap();
+    for (index, expected_upper) in [(0, 5), (1, 5), (2, 0), (4, 3), (5, 9), (6, 5), (7, 0)] {
+        let upper = client.describe_collection(&sources[index]).await.unwrap().upper;
+        assert_eq!([upper.0, writers[index].upper().0], [expected_upper; 2], "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn skip_source_until_abandoned_append_is_settled() {
+    let fixture = Fixture::start().await;
+    let writer = fixture.lease.open_writer(&create_source(&fixture).await).await.unwrap();
+    let append = || {
+        writer.compare_and_append(
+            Timestamp(0),
+            Timestamp(2),
+            vec![(Timestamp(1), build_rows("row"))],
+        )
+    };
+    // On this runtime's one thread, no response is read before the future is dropped.
+    assert!(futures::poll!(Box::pin(append())).is_pending());
+    let advance = async || fixture.client.advance_sources(&[(&writer, Timestamp(5))]).await;
+    assert_eq!(advance().await, [Ok(AdvanceOutcome::Skipped)]);
+    let (result, current_upper) = (append().await, Timestamp(2));
+    assert!([Ok(()), Err(AppendError::UpperMismatch { current_upper })].contains(&result));
+    assert_eq!(advance().await, [Ok(AdvanceOutcome::Advanced)]);
+    assert_eq!(fixture.read_keys(writer.source(), ReadTime::Freshest).await.unwrap(), ["row"]);
+}
+
+/// Enough clients are active for their gateways to merge their mutations.
+#[tokio::test]
+async fn give_each_of_many_writers_its_own_result() {
+    let fixture = Fixture::start().await;
+    let sources = create_sources(&fixture, 120).await;
+    let run_writer = async |sources: &[Collection]| {
+        let client = fixture.connect().await;
+        let lease =
+            client.open_lease(LeaseOptions::new(OwnerKind::Client, "writer")).await.unwrap();
+        let writers = lease.open_writers(sources).await.unwrap();
+        let fenced_index = sources[0].id().0 as usize / 3 % 3;
+        fixture.lease.open_writer(&sources[fenced_index]).await.unwrap();
+        for upper in (1..=20).map(Timestamp) {
+            let advances = Vec::from_iter(writers.iter().map(|writer| (writer, upper)));
+            for (index, result) in client.advance_sources(&advances).await.into_iter().enumerate() {
+                let is_fenced = index == fenced_index;
+                let expected =
+                    if is_fenced { Err(ErrorKind::Fenced) } else { Ok(AdvanceOutcome::Advanced) };
+                assert_eq!(result.map_err(|error| Error::from(error).kind), expected);
+            }
+        }
+        let descriptions = client.describe_collections(sources).await.unwrap();
+        let stored = descriptions.iter().map(|description| description.upper);
+        assert!(stored.eq(writers.iter().map(|writer| writer.upper())));
+    };
+    futures::future::join_all(sources.chunks(3).map(run_writer)).await;
 }

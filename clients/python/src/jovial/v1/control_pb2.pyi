@@ -313,3 +313,37 @@ class AppendStreamRequest(_message.Message):
 class AppendResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class AdvanceSourcesRequest(_message.Message):
+    __slots__ = ("lease", "writers", "new_upper")
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    WRITERS_FIELD_NUMBER: _ClassVar[int]
+    NEW_UPPER_FIELD_NUMBER: _ClassVar[int]
+    lease: int
+    writers: _containers.RepeatedCompositeFieldContainer[WriterId]
+    new_upper: int
+    def __init__(self, lease: _Optional[int] = ..., writers: _Optional[_Iterable[_Union[WriterId, _Mapping]]] = ..., new_upper: _Optional[int] = ...) -> None: ...
+
+class WriterId(_message.Message):
+    __slots__ = ("source_id", "generation")
+    SOURCE_ID_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    source_id: int
+    generation: int
+    def __init__(self, source_id: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
+
+class AdvanceSourcesResponse(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[AdvanceResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[AdvanceResult, _Mapping]]] = ...) -> None: ...
+
+class AdvanceResult(_message.Message):
+    __slots__ = ("upper", "error", "message")
+    UPPER_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    upper: int
+    error: str
+    message: str
+    def __init__(self, upper: _Optional[int] = ..., error: _Optional[str] = ..., message: _Optional[str] = ...) -> None: ...

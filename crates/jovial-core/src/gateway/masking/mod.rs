@@ -58,7 +58,9 @@ impl<'a> CollectionMask<'a> {
             | DataRequest::ListHolds { .. }
             | DataRequest::AwaitReader { .. }
             | DataRequest::Reserve { .. } => {}
-            DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => {}
+            DataRequest::GetTimestamp
+            | DataRequest::ResolveNames(_)
+            | DataRequest::MutateEach { .. } => {}
         }
     }
 
@@ -78,6 +80,11 @@ impl<'a> CollectionMask<'a> {
                 let masked =
                     sinces.iter().map(|&(id, since)| (self.mask_id(Access::Read, id), since));
                 *sinces = masked.collect();
+            }
+            Mutation::AdvanceSources(advances) => {
+                advances
+                    .iter_mut()
+                    .for_each(|it| it.source = self.mask_id(Access::Write, it.source));
             }
             Mutation::Append(Append { collection, .. })
             | Mutation::Stage { collection, .. }

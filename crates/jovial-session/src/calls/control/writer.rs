@@ -1,4 +1,4 @@
-//! `OpenWriter`, `CloseWriter`, `Append` and `AppendStream`: the write handles under a caller's lease.
+//! `OpenWriter`, `CloseWriter`, the appends and `AdvanceSources`: the write handles under a caller's lease.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -6,17 +6,28 @@ use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{AppendBatch, Error, ErrorKind, Result, Timestamp, WriteHandle};
+use jovial_client::{AppendBatch, AppendError, Error, ErrorKind, Result, Timestamp, WriteHandle};
 
 use super::lease::translate_closed;
 use crate::access::Caller;
 use crate::budget::Permit;
 use crate::calls::changes::{Change, Columns, count_column_bytes};
-use crate::limits::TARGET_OVERHEAD_BYTES;
+use crate::limits::{MAX_CHANGED_COLLECTIONS, TARGET_OVERHEAD_BYTES};
 use crate::session::Session;
 
 /// The latest write handle of each source, by id.
 pub type WriterSet = HashMap<u32, (Arc<WriteHandle>, Permit)>;
+
+fn find_writer(writers: &WriterSet, id: api::WriterId) -> Result<Arc<WriteHandle>> {
+    let api::WriterId { source_id, generation } = id;
+    let writer = writers.get(&source_id).filter(|(writer, _)| writer.generation() == generation);
+    writer.map(|(writer, _)| Arc::clone(writer)).ok_or_else(|| {
+        let message = format!(
+            "the lease has no such write handle: source_id={source_id}, generation={generation}"
+        );
+        Error::new(ErrorKind::Fenced, message)
+    })
+}
 
 impl Session {
     pub async fn open_writer(
@@ -85,13 +96,7 @@ impl Session {
         let (mut batches, header, mut is_last) = receive_part().await?;
         let api::AppendRequest { lease: handle, source_id, generation, .. } = header;
         let entry = self.find_lease(caller, handle)?;
-        let writer = entry.writers.lock().get(&source_id).map(|(writer, _)| Arc::clone(writer));
-        let writer =
-            writer.filter(|writer| writer.generation() == generation).ok_or_else(|| {
-                let message =
-                    format!("the lease has no such write handle: source_id={source_id}, generation={generation}");
-                Error::new(ErrorKind::Fenced, message)
-            })?;
+        let writer = find_writer(&entry.writers.lock(), api::WriterId { source_id, generation })?;
         let translate = |error| translate_closed(error, &entry.lease, handle);
         let mut append = writer.begin_append();
         let mut kept_memory = self.write_state.take_units(caller, 0)?;
@@ -117,6 +122,43 @@ impl Session {
         let result = append.compare_and_append(expected_upper, new_upper).await;
         result.map_err(|error| translate(error.into()))?;
         Ok(api::AppendResponse {})
+    }
+
+    pub async fn advance_sources(
+        &self,
+        caller: &Caller,
+        request: api::AdvanceSourcesRequest,
+    ) -> Result<api::AdvanceSourcesResponse> {
+        let (entry, writer_count) =
+            (self.find_lease(caller, request.lease)?, request.writers.len());
+        if writer_count > MAX_CHANGED_COLLECTIONS {
+            return Err(Error::invalid(format!(
+                "too many write handles: writer_count={writer_count}, limit={MAX_CHANGED_COLLECTIONS}"
+            )));
+        }
+        let _permit = self.take_decoded_memory(caller, writer_count * TARGET_OVERHEAD_BYTES)?;
+        let writers: Vec<_> = {
+            let open_writers = entry.writers.lock();
+            request.writers.iter().map(|id| find_writer(&open_writers, *id)).collect()
+        };
+        let new_upper = Timestamp(request.new_upper);
+        let advances = Vec::from_iter(writers.iter().flatten().map(|it| (&**it, new_upper)));
+        let client = entry.lease.client();
+        let mut results = client.advance_sources(&advances).await.into_iter();
+        let build_result = |writer: Result<Arc<WriteHandle>>| {
+            let upper = writer.as_ref().map_or(0, |writer| writer.upper().0);
+            let error = writer.err().or_else(|| match results.next()? {
+                // An earlier advance with an unknown outcome took effect.
+                Err(AppendError::UpperMismatch { current_upper }) if current_upper >= new_upper => {
+                    None
+                }
+                result => Some(translate_closed(result.err()?.into(), &entry.lease, request.lease)),
+            });
+            let (error, message) =
+                error.map(|it| (it.kind.to_string(), it.message)).unwrap_or_default();
+            api::AdvanceResult { upper, error, message }
+        };
+        Ok(api::AdvanceSourcesResponse { results: writers.into_iter().map(build_result).collect() })
     }
 
     /// The library keeps changes by key in memory, so they are added to `kept_memory`.

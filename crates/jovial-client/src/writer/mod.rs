@@ -1,14 +1,19 @@
 //! Write handles, which append to sources.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+mod advance;
+
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, Timestamp};
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use tokio::time::Instant;
 
+pub use self::advance::AdvanceOutcome;
 use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
 use crate::keyed_append::KeyedUpdates;
@@ -52,8 +57,42 @@ pub struct WriteHandle {
     lease: Lease,
     source: Collection,
     generation: u64,
-    upper: AtomicU64,
     is_derived: bool,
+    state: Mutex<WriterState>,
+}
+
+#[derive(Debug, Default)]
+struct WriterState {
+    /// The highest upper that the handle has seen.
+    upper: Timestamp,
+    /// The number of its `PendingAppend`s.
+    pending_count: usize,
+    /// The highest expected upper of an append whose outcome is unknown. Its caller reads the outcome
+    /// from the next upper, so no advance may move that.
+    unsettled_upper: Option<Timestamp>,
+}
+
+/// An append or an advance in preparation or in flight, during which its source is not idle.
+struct PendingAppend<'a> {
+    handle: &'a WriteHandle,
+    /// The expected upper, while the append may take effect unobserved.
+    unsettled_upper: Option<Timestamp>,
+}
+
+impl<'a> PendingAppend<'a> {
+    /// `state` is that of `handle`.
+    fn new(handle: &'a WriteHandle, state: &mut WriterState) -> Self {
+        state.pending_count += 1;
+        Self { handle, unsettled_upper: None }
+    }
+}
+
+impl Drop for PendingAppend<'_> {
+    fn drop(&mut self) {
+        let mut state = self.handle.state.lock();
+        state.pending_count -= 1;
+        state.unsettled_upper = state.unsettled_upper.max(self.unsettled_upper);
+    }
 }
 
 impl Lease {
@@ -126,8 +165,8 @@ impl Lease {
                 lease: self.clone(),
                 source: source.clone(),
                 generation,
-                upper: upper.0.into(),
                 is_derived: false,
+                state: Mutex::new(WriterState { upper, ..WriterState::default() }),
             };
         Ok(sources.iter().zip(writers).map(build_handle).collect())
     }
@@ -187,7 +226,12 @@ impl WriteHandle {
 
     /// Returns the highest upper that this handle has seen.
     pub fn upper(&self) -> Timestamp {
-        Timestamp(self.upper.load(Ordering::Relaxed))
+        self.state.lock().upper
+    }
+
+    fn record_upper(&self, upper: Timestamp) {
+        let mut state = self.state.lock();
+        state.upper = state.upper.max(upper);
     }
 
     /// Declares that the source is computed from collections that its writer holds, as a view is.
@@ -228,13 +272,15 @@ impl WriteHandle {
     pub fn begin_append(&self) -> AppendBatch<'_> {
         let mut rows = RowBuffer::new(self.lease.clone());
         rows.is_derived = self.is_derived;
-        AppendBatch { handle: self, rows, keyed: KeyedUpdates::default(), readable_from: None }
+        let (keyed, _pending) =
+            (KeyedUpdates::default(), PendingAppend::new(self, &mut self.state.lock()));
+        AppendBatch { handle: self, rows, keyed, readable_from: None, _pending }
     }
 
     /// Fails with `UpperMismatch` unless the source's upper is `expected_upper` now.
     pub(crate) async fn check_upper(&self, expected_upper: Timestamp) -> Result<(), AppendError> {
         let current_upper = self.lease.client().describe_collection(&self.source).await?.upper;
-        self.upper.fetch_max(current_upper.0, Ordering::Relaxed);
+        self.record_upper(current_upper);
         if current_upper != expected_upper {
             return Err(AppendError::UpperMismatch { current_upper });
         }
@@ -242,6 +288,17 @@ impl WriteHandle {
     }
 
     async fn send_append(&self, append: Append) -> Result<(), AppendError> {
+        let mut pending = PendingAppend::new(self, &mut self.state.lock());
+        pending.unsettled_upper = Some(append.expected_upper).filter(|it| *it < append.new_upper);
+        let result = self.mutate_source(append, self.lease.client().get_deadline()).await;
+        if !matches!(result, Err(AppendError::Other(Error { kind: ErrorKind::Indeterminate, .. })))
+        {
+            pending.unsettled_upper = None;
+        }
+        result
+    }
+
+    async fn mutate_source(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {
         let new_upper = append.new_upper;
         let append = Append {
             collection: self.source.id(),
@@ -249,7 +306,6 @@ impl WriteHandle {
             is_derived: self.is_derived,
             ..append
         };
-        let deadline = self.lease.client().get_deadline();
         let (upper, result) = match self
             .lease
             .mutate_collection(&self.source, Mutation::Append(append), deadline)
@@ -261,7 +317,7 @@ impl WriteHandle {
             }
             Err(failure) => return Err(AppendError::Other(failure.into())),
         };
-        self.upper.fetch_max(upper.0, Ordering::Relaxed);
+        self.record_upper(upper);
         result
     }
 }
@@ -272,6 +328,7 @@ pub struct AppendBatch<'a> {
     rows: RowBuffer,
     keyed: KeyedUpdates,
     readable_from: Option<Timestamp>,
+    _pending: PendingAppend<'a>,
 }
 
 impl AppendBatch<'_> {
