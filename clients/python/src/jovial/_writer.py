@@ -112,7 +112,9 @@ def advance_writers(
     for writer in idle_writers:
         if writer._route is not route:
             raise InvalidError(f"the writer belongs to another lease: source={writer.source}")
-    ids = [control.WriterId(source_id=it._source_id, generation=it.generation) for it in idle_writers]
+    ids = [
+        control.WriterId(source_id=it._source_id, generation=it.generation) for it in idle_writers
+    ]
     request = control.AdvanceSourcesRequest(
         lease=route.lease_handle, writers=ids, new_upper=new_upper
     )

@@ -383,6 +383,14 @@ mod tests {
     use crate::catalog::CatalogDelta;
 
     #[test]
+    fn deny_merged_mutations_to_every_client() {
+        let principal = Principal { name: "admin".into(), role: Role::Operator };
+        let request = DataRequest::MutateEach { partition: GroupId(2), mutations: Vec::new() };
+        let result = authorize_data(&principal, &AccessSet(&request), &TenantIndex::default());
+        assert!(matches!(result, Err(Rejection::Failed(Error { kind: ErrorKind::Denied, .. }))));
+    }
+
+    #[test]
     fn refuse_ids_of_other_tenants_in_every_state() {
         let build_entry = |id, name: &str, is_dropped, is_hidden| CollectionEntry {
             id: CollectionId(id),
