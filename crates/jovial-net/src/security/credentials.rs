@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use jovial_types::{Error, Result};
 use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{
     CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
@@ -185,12 +186,7 @@ impl CredentialFiles {
         let key = PrivateKeyDer::from_pem_slice(&self.identity.key)
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
 
-        // The provider with post-quantum algorithms is a much larger C build.
-        #[allow(deprecated)]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // Its first choice is P-384, which takes most of a handshake's CPU time.
-        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-        let provider = Arc::new(provider);
+        let provider = create_provider();
         let expiries = Vec::from_iter(authorities.iter().map(get_expiry));
         let verifier = ChainVerifier::new(&roots, &expiries, &revocations, &provider)
             .map(Arc::new)
@@ -249,5 +245,50 @@ impl CredentialFiles {
             Reverse(parsed.map(|(_, list)| (list.crl_number().cloned(), list.last_update())))
         });
         Ok(lists)
+    }
+}
+
+fn create_provider() -> Arc<CryptoProvider> {
+    // The provider with post-quantum algorithms is a much larger C build.
+    #[allow(deprecated)]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A server prefers P-384 in any order of the groups. It takes most of a handshake's CPU time, and
+    // another round trip if the client's key share is for X25519. TLS 1.3 requires support for P-256.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    Arc::new(provider)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, Connection, HandshakeKind, ServerConnection};
+
+    use super::*;
+
+    #[test]
+    fn exchange_x25519_keys_without_hello_retry() {
+        let identity = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
+        let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(identity.cert.der().clone()).unwrap();
+        let server = ServerConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|it| {
+                it.with_no_client_auth().with_single_cert(vec![identity.cert.into()], key)
+            });
+        let client = ClientConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .map(|it| it.with_root_certificates(roots).with_no_client_auth());
+        let client = ClientConnection::new(Arc::new(client.unwrap()), "node".try_into().unwrap());
+        let server = ServerConnection::new(Arc::new(server.unwrap()));
+        let mut ends: [Connection; 2] = [client.unwrap().into(), server.unwrap().into()];
+        while ends.iter().any(|end| end.is_handshaking()) {
+            let mut bytes = Vec::new();
+            ends[0].write_tls(&mut bytes).unwrap();
+            ends[1].read_tls(&mut bytes.as_slice()).unwrap();
+            ends[1].process_new_packets().unwrap();
+            ends.reverse();
+        }
+        assert_eq!(ends[0].negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(ends[0].handshake_kind(), Some(HandshakeKind::Full));
     }
 }
