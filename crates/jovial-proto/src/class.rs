@@ -54,14 +54,24 @@ impl WorkClass {
         matches!(self, Self::Listen | Self::Scan | Self::BulkWrite)
     }
 
+    /// The number of values of `get_lane`.
+    pub const LANE_COUNT: usize = 5;
+
+    /// Returns the index of its *lane*. The classes of a lane share a queue and a limit, in a client and
+    /// in a gateway, so a backlog in one lane never takes the credits of another.
+    pub fn get_lane(self) -> usize {
+        match self {
+            Self::ReservedCommit | Self::Write | Self::Maintenance => 0,
+            Self::Read => 1,
+            Self::Listen => 2,
+            Self::Scan => 3,
+            Self::BulkWrite => 4,
+        }
+    }
+
     /// Returns the factor on the costs of this class in a fair queue. A flow with twice the factor gets half the work.
     pub fn get_cost_factor(self) -> u64 {
-        match self {
-            Self::ReservedCommit => 1,
-            Self::Write | Self::Maintenance => 2,
-            Self::Read => 4,
-            Self::Listen | Self::Scan | Self::BulkWrite => 8,
-        }
+        if self == Self::ReservedCommit { 1 } else { 2 }
     }
 }
 

@@ -1,16 +1,17 @@
 //! Keeps a client's excess load in its own process, where it costs the store nothing.
 //!
-//! Every send of a data request takes one credit of the client's [`Window`] until it is answered, and
-//! so does every retry. A send may start while its tenant and its partitions together have fewer in
+//! Every send of a data request takes one credit of its lane's [`Window`] until it is answered, and
+//! so does every retry. Lanes share nothing, so nodes alone decide how their capacity is divided. A send may start while its tenant and its partitions together have fewer in
 //! flight than are free. One tenant thus takes at most a third of the window, and one stalled partition half.
 //!
-//! Other sends wait in one fair queue. A new call fails without a send if its flow's queue would
+//! Other sends wait in their lane's fair queue. A new call fails without a send if its flow's queue would
 //! take over `MAX_EXPECTED_WAIT`, unless that is the backlog of an outage.
 //! journal/flow-control.md has the measurements.
 
 mod window;
 
 use std::hash::{BuildHasher, Hash};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use self::window::Window;
+use self::window::{DEFAULT_BULK_SIZE, DEFAULT_SIZE, Window};
 
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(1);
 /// A call with fewer ahead of it is never refused, however slow they are.
@@ -180,8 +181,8 @@ struct State {
     /// The length of `queue` that an outage or a growing window explains: twice its calls, less a quarter of those served
     /// since. A store at 80% of its capacity clears them in that time.
     outage_allowance: f64,
-    /// In units of one answer.
-    retry_budget: u32,
+    /// That of the client, in units of one answer.
+    retry_budget: Arc<AtomicU32>,
     has_collector: bool,
 }
 
@@ -280,15 +281,18 @@ impl State {
 }
 
 pub(crate) struct Credits {
-    state: Arc<Mutex<State>>,
+    lanes: [Arc<Mutex<State>>; WorkClass::LANE_COUNT],
+    retry_budget: Arc<AtomicU32>,
     runtime: Handle,
 }
 
 impl Credits {
     pub fn new(runtime: Handle) -> Self {
         let now = Instant::now();
-        let state = State {
-            window: Window::new(now),
+        let retry_budget = Arc::new(AtomicU32::new(MAX_RETRY_COUNT * ANSWERS_PER_RETRY));
+        let is_bulk = |lane| lane == WorkClass::BulkWrite.get_lane();
+        let create_state = |lane| State {
+            window: Window::new(now, if is_bulk(lane) { DEFAULT_BULK_SIZE } else { DEFAULT_SIZE }),
             in_flight: InFlight::default(),
             queue: FairQueue::default(),
             backlog: Backlog::new(now),
@@ -297,20 +301,30 @@ impl Credits {
             unclaimed: FxHashMap::default(),
             silent_since: now,
             outage_allowance: 0.0,
-            retry_budget: MAX_RETRY_COUNT * ANSWERS_PER_RETRY,
+            retry_budget: retry_budget.clone(),
             has_collector: false,
         };
-        Self { state: Arc::new(Mutex::new(state)), runtime }
+        let lanes = std::array::from_fn(|lane| Arc::new(Mutex::new(create_state(lane))));
+        Self { lanes, retry_budget, runtime }
+    }
+
+    fn get_lane(&self, class: WorkClass) -> &Arc<Mutex<State>> {
+        &self.lanes[class.get_lane()]
     }
 
     /// Returns a credit if a send of `flow` need not wait.
     pub fn try_acquire(&self, flow: Flow) -> Option<Credit> {
-        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         if state.backlogs.contains_key(&flow) || !state.can_start(now, flow) {
             return None;
         }
         let used_size = state.start_send(now, flow);
-        Some(Credit { state: Some(self.state.clone()), flow, sent_at: now, used_size })
+        Some(Credit {
+            state: Some(self.get_lane(flow.class).clone()),
+            flow,
+            sent_at: now,
+            used_size,
+        })
     }
 
     /// Waits for a credit, and fails with `Overloaded` at `deadline`. `follows_outage` tells that the
@@ -324,7 +338,7 @@ impl Credits {
         let (wake, woken) = oneshot::channel();
         let id = self.enqueue_waiter(flow, wake, follows_outage);
         let _ = tokio::time::timeout_at(deadline, woken).await;
-        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         // A timeout polls its future once more, however late its task runs.
         if now >= deadline {
             return Err(state.build_refusal(now, flow));
@@ -333,7 +347,7 @@ impl Credits {
             state.start_send(now, flow);
         }
         Ok(Credit {
-            state: Some(self.state.clone()),
+            state: Some(self.get_lane(flow.class).clone()),
             flow,
             sent_at: now,
             used_size: state.window.size(),
@@ -341,7 +355,7 @@ impl Credits {
     }
 
     fn enqueue_waiter(&self, flow: Flow, wake: oneshot::Sender<()>, follows_outage: bool) -> u64 {
-        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         state.last_waiter_id += 1;
         let id = state.last_waiter_id;
         let cost = if flow.is_resend { 1 } else { 4 * flow.class.get_cost_factor() };
@@ -359,21 +373,22 @@ impl Credits {
             state.wake_waiters(now);
         }
         if !std::mem::replace(&mut state.has_collector, true) {
-            self.runtime.spawn(run_collector(Arc::downgrade(&self.state)));
+            self.runtime.spawn(run_collector(Arc::downgrade(self.get_lane(flow.class))));
         }
         id
     }
 
     /// Fails with `Overloaded` if a new call of `flow` would wait too long.
     pub fn check_capacity(&self, flow: Flow) -> Result<(), Error> {
-        let (state, now) = (self.state.lock(), Instant::now());
+        let (state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         if state.can_start(now, flow) { Ok(()) } else { state.check_capacity(now, flow) }
     }
 
     /// Fails with `Overloaded` if the answer to a send would not be read before `deadline`.
     pub fn check_deadline(&self, deadline: Instant) -> Result<(), Error> {
         let now = Instant::now();
-        let (delay, timeout) = (self.state.lock().window.get_lasting_delay(now), deadline - now);
+        let (delay, timeout) =
+            (self.get_lane(WorkClass::Write).lock().window.get_lasting_delay(now), deadline - now);
         if delay > timeout {
             let message = format!(
                 "every request waits in queues, in the store or for this client's CPU: \
@@ -386,8 +401,8 @@ impl Credits {
 
     /// Returns whether the client's retry budget allows one more retry of a refusal for load.
     pub fn try_spend_retry(&self) -> bool {
-        let budget = &mut self.state.lock().retry_budget;
-        budget.checked_sub(ANSWERS_PER_RETRY).map(|remaining| *budget = remaining).is_some()
+        let spend = |budget: u32| budget.checked_sub(ANSWERS_PER_RETRY);
+        self.retry_budget.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
     }
 }
 
@@ -418,7 +433,8 @@ impl Credit {
         state.window.record_answer(now, (self.sent_at, self.used_size), queue_delay);
         state.in_flight.remove_send(self.flow, Some(now));
         state.silent_since = now;
-        state.retry_budget = (state.retry_budget + 1).min(MAX_RETRY_COUNT * ANSWERS_PER_RETRY);
+        let earn = |budget| (budget < MAX_RETRY_COUNT * ANSWERS_PER_RETRY).then_some(budget + 1);
+        let _ = state.retry_budget.fetch_update(Ordering::Relaxed, Ordering::Relaxed, earn);
         state.wake_waiters(now);
     }
 }

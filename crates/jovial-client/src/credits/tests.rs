@@ -6,7 +6,6 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{sleep, sleep_until};
 
-use super::window::DEFAULT_SIZE;
 use super::*;
 
 const LATENCY: Duration = Duration::from_millis(10);
@@ -108,9 +107,11 @@ fn assert_millis(duration: Duration, expected: Range<u128>) {
 
 async fn assert_idle(credits: &Credits) {
     sleep(3 * COLLECTION_INTERVAL).await;
-    let State { in_flight, queue, backlogs, unclaimed, has_collector, .. } = &*credits.state.lock();
-    assert!(in_flight.shares.is_empty() && queue.is_empty() && backlogs.is_empty());
-    assert!(in_flight.count == 0 && unclaimed.is_empty() && !has_collector);
+    for lane in &credits.lanes {
+        let State { in_flight, queue, backlogs, unclaimed, has_collector, .. } = &*lane.lock();
+        assert!(in_flight.shares.is_empty() && queue.is_empty() && backlogs.is_empty());
+        assert!(in_flight.count == 0 && unclaimed.is_empty() && !has_collector);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -192,6 +193,16 @@ async fn send_calls_of_other_tenant_class_or_partition_at_once() {
     let flows = [flow];
     let (summary, ()) = tokio::join!(node.offer_load(&credits, &flows, 4.0), probe);
     assert!(summary.refusal_count > 50_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_window_of_small_writes_while_other_lanes_wait_in_nodes() {
+    for class in [WorkClass::Read, WorkClass::Scan, WorkClass::BulkWrite] {
+        let (node, credits) = (Node::new(Duration::ZERO, LATENCY), create_credits());
+        let flows = Vec::from_iter((0..50).map(|index| Flow { class, ..build_flow(index, &[2]) }));
+        node.offer_load(&credits, &flows, 1.5).await;
+        assert_eq!(fill_share(&credits, build_flow(1, &[2])).len(), DEFAULT_SIZE.div_ceil(3));
+    }
 }
 
 #[tokio::test(start_paused = true)]

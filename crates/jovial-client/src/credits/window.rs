@@ -1,4 +1,4 @@
-//! The number of requests that one client may have in flight.
+//! The number of requests that one lane of a client may have in flight.
 //!
 //! Each response says how long its node worked on the request. The rest of the latency, beyond the
 //! network's round trip, was spent in queues: the gateway's, the sockets' or this process's own. The
@@ -11,6 +11,8 @@ use tokio::time::Instant;
 const MIN_SIZE: usize = 12;
 /// A window that has not been needed returns to this size.
 pub const DEFAULT_SIZE: usize = 256;
+/// The same for bulk writes, which a node must keep in memory while they wait.
+pub const DEFAULT_BULK_SIZE: usize = 24;
 /// Below the unanswered requests that a node accepts on one connection.
 const MAX_SIZE: usize = 49_152;
 /// Above the delay that the batching of socket writes adds on a busy node.
@@ -48,6 +50,7 @@ impl Round {
 
 pub struct Window {
     size: usize,
+    default_size: usize,
     round: Round,
     /// The lowest queue delays of the latest two rounds.
     min_delays: [Duration; 2],
@@ -55,9 +58,10 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, default_size: usize) -> Self {
         Self {
-            size: DEFAULT_SIZE,
+            size: default_size,
+            default_size,
             round: Round::new(now),
             min_delays: [Duration::ZERO; 2],
             queue_seen_at: None,
@@ -114,13 +118,13 @@ impl Window {
         let size = if round.delay_sum > allowed_delay {
             // It follows the window of the sends, so answers from before a reduction do not repeat it.
             self.size.min((round.used_size as f64 * factor.max(0.25)) as usize)
-        } else if round.is_limited || self.size < DEFAULT_SIZE {
+        } else if round.is_limited || self.size < self.default_size {
             let growth = if has_queue { (factor - 1.0).min(1.0) / 2.0 } else { 1.0 };
             // A round can be far shorter than the requests that fill the window.
             let tested_size = self.size.min(3 * round.answer_count as usize);
             self.size + 1 + (tested_size as f64 * growth) as usize
         } else {
-            (self.size - 1).max(DEFAULT_SIZE).max(round.used_size.min(self.size))
+            (self.size - 1).max(self.default_size).max(round.used_size.min(self.size))
         };
         self.size = size.clamp(MIN_SIZE, MAX_SIZE);
     }

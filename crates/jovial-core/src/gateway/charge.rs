@@ -42,6 +42,18 @@ pub struct Charge {
     pub cost: u64,
 }
 
+impl Charge {
+    /// Returns what it counts as in a rate. A read returns one page however wide it is, and the
+    /// requests behind it wait for this cost.
+    pub fn get_rate_cost(self) -> u64 {
+        if self.flow.class == WorkClass::BulkWrite {
+            self.cost
+        } else {
+            self.cost.min(SCAN_PAGE_COST as u64)
+        }
+    }
+}
+
 fn get_tenant_key(catalog: &CatalogView, collection: Option<CollectionId>) -> u64 {
     let entry = collection.and_then(|collection| catalog.get_collection(collection));
     entry.map_or(u64::MAX, |entry| entry.tenant.0.into())

@@ -14,9 +14,12 @@ use super::charge::Charge;
 use crate::Monotonic;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// The time in which a rate is a cost.
+pub const RATE_PERIOD: Duration = Duration::from_millis(50);
 /// A leader is saturated if three quarters of its writes take this much more than twice the base latency.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
-/// The same for a tenth of the other tenants' writes, beside bulk work or a dominant tenant.
+/// A node reaches its peak only with large batches, which take far longer than its base latency.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Bulk work, or a dominant tenant, may add this much to the slowest tenth of the other tenants' writes.
 const MAX_INTERFERENCE_DELAY: Duration = Duration::from_millis(8);
 /// Bulk writes are limited for their own sake once they take this long.
 const MAX_BULK_LATENCY: Duration = Duration::from_millis(400);
@@ -31,6 +34,14 @@ const SYNCS_PER_WRITE: u32 = 3;
 /// All gateways together may always have this cost in flight, and each one `MIN_LIMIT`.
 const MIN_TOTAL_COST: u64 = 256;
 const MIN_LIMIT: u64 = 32;
+/// One gateway's least `Grant::bulk`, which is about 3 MB of writes a second, and its most.
+const BULK_LIMITS: (u64, u64) = (16, 8192);
+/// The rate of bulk work in a `RATE_PERIOD` is this many times `Grant::bulk`.
+const BULK_RATE_FACTOR: u64 = 10;
+/// On a saturated node, reads get the cost of its small writes divided by this.
+const WRITES_PER_READ: f64 = 2.0;
+/// While reads have this many times that share, they alone are reduced.
+const MIN_READ_EXCESS: f64 = 1.25;
 /// A gateway gets grants for this long after its latest request.
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A grant that has changed by less than an eighth is repeated at this interval.
@@ -41,20 +52,37 @@ const MIN_INTERFERING_COST: u64 = 64;
 const SATURATION_DURATION: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_COUNT: usize = 256;
 
-/// The costs that one gateway may have in flight to one leader. A request starts while the cost is below the limit.
+/// What one gateway may send to one leader. A request starts while the cost is below the limit.
+///
+/// A write is limited by its cost in flight. A read is limited by a rate, since it is in flight
+/// longest while it waits for its timestamp, which is no load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
-    /// For small writes, maintenance and key-range reads together.
+    /// In flight, for small writes and maintenance together.
     pub total: u64,
-    /// For one flow of those, beyond the cost of all others.
+    /// In flight, for one flow of those, beyond the cost of all others.
     pub dominant: u64,
-    /// For all bulk writes together, and for each tenant's scans and wide listens.
+    /// In flight, for all bulk writes together, and for each tenant's wide listens. See `get_bulk_rate`.
     pub bulk: u64,
+    /// The rate of key-range reads.
+    pub read_rate: u64,
+}
+
+impl Grant {
+    /// Returns the rate of bulk writes, and that of scans. Even one request at a time can saturate a disk.
+    pub fn get_bulk_rate(&self) -> u64 {
+        BULK_RATE_FACTOR * self.bulk
+    }
+
+    fn list_limits(&self) -> [u64; 4] {
+        [self.total, self.dominant, self.bulk, self.read_rate]
+    }
 }
 
 impl Default for Grant {
+    /// A bulk load starts below its highest limit, so that its first requests delay nobody.
     fn default() -> Self {
-        Self { total: 32_768, dominant: 16_384, bulk: 8192 }
+        Self { total: 32_768, dominant: 16_384, bulk: 1024, read_rate: 262_144 }
     }
 }
 
@@ -75,6 +103,60 @@ struct GatewayLoad {
     /// The highest `in_flight` of the interval.
     peak: [u64; 2],
     used_at: Monotonic,
+    reads: Rate,
+    bulk: Rate,
+}
+
+/// A moving average of the cost that starts in a `RATE_PERIOD`.
+#[derive(Default)]
+struct Rate {
+    interval_cost: u64,
+    mean: f64,
+}
+
+impl Rate {
+    /// Ends an interval of `duration`, and returns the average.
+    fn update_mean(&mut self, duration: Duration) -> f64 {
+        let period_count = duration.div_duration_f64(RATE_PERIOD);
+        let rate = std::mem::take(&mut self.interval_cost) as f64 / period_count;
+        self.mean += (rate - self.mean) * (period_count / 3.0).min(1.0);
+        self.mean
+    }
+}
+
+/// The demand of an interval. A limit is compared with the highest of one gateway.
+#[derive(Default)]
+struct Demand {
+    /// In the units of the fields of `Grant`.
+    total: u64,
+    bulk: u64,
+    read_rate: f64,
+    /// Of all gateways.
+    read_rate_sum: f64,
+}
+
+/// The 90th percentile of the other tenants' writes when some work cannot be its cause.
+#[derive(Default)]
+struct UsualLatency(Duration);
+
+impl UsualLatency {
+    /// Returns `tail` divided by its target, or 0 if the work is absent. `is_least` tells that its limit cannot shrink.
+    fn measure_excess(
+        &mut self,
+        (tail, base): (Option<Duration>, Duration),
+        is_present: bool,
+        is_least: bool,
+    ) -> f64 {
+        let Some(tail) = tail else { return 0.0 };
+        let target = base.max(self.0) + MAX_INTERFERENCE_DELAY;
+        if !is_present || is_least {
+            self.0 = (7 * self.0 + tail) / 8;
+        } else if tail < self.0 {
+            // The work's own backlog of flushes may have raised it.
+            self.0 = (31 * self.0 + tail) / 32;
+        }
+        if is_present { tail.div_duration_f64(target) } else { 0.0 }
+    }
 }
 
 /// The latest latencies of an interval.
@@ -116,6 +198,8 @@ struct Interval {
 pub struct GrantController {
     /// How long a sync of this node's log takes.
     pub sync_latency: Duration,
+    /// Whether a log is near its memory limit, at which it would refuse every tenant's rows.
+    pub has_backlog: bool,
     grant: Grant,
     max_grant: Grant,
     /// The grant that was sent last, and when.
@@ -123,7 +207,7 @@ pub struct GrantController {
     gateways: BTreeMap<NodeId, GatewayLoad>,
     interval: Interval,
     updated_at: Monotonic,
-    /// Earlier admissions do not show the effect of the latest reduction of `grant.total`.
+    /// Earlier admissions do not show the effect of the latest reduction for latency.
     reduced_at: Monotonic,
     /// The tenant with most of the write cost if there is one, and its lead (Boyer and Moore).
     vote: (u64, u64),
@@ -134,8 +218,9 @@ pub struct GrantController {
     base_latency: Option<Duration>,
     /// The lowest latency of unloaded work in the current `BASE_LATENCY_PERIOD`, and when that began.
     next_base_latency: (Option<Duration>, Monotonic),
-    /// What the other tenants' 90th percentile is when no dominant tenant can be the cause.
-    usual_latency: Duration,
+    writes: Rate,
+    latency_without_dominant: UsualLatency,
+    latency_without_bulk: UsualLatency,
     /// The first and the latest time of the period in which `grant.total` was nearly used up.
     saturated: Option<(Monotonic, Monotonic)>,
 }
@@ -146,7 +231,7 @@ fn adjust_limit(limit: u64, excess: f64, used: u64, (min, max): (u64, u64)) -> u
         // A gateway also counts the time on its link, so it has more in flight than `used`.
         (limit.min(2 * used) as f64 / excess.min(2.0)) as u64
     } else {
-        limit + limit / if excess < 0.5 { 4 } else { 16 }
+        limit + limit.div_ceil(if excess < 0.5 { 4 } else { 16 })
     };
     limit.max(min).min(max)
 }
@@ -164,14 +249,23 @@ impl GrantController {
     /// `finish_work` must follow if it returns work.
     pub fn begin_work(&mut self, now: Monotonic, gateway: NodeId, charge: Charge) -> Option<Work> {
         let (load, class) = (self.gateways.entry(gateway).or_default(), charge.flow.class);
+        load.used_at = now;
+        match class {
+            WorkClass::Read => load.reads.interval_cost += charge.get_rate_cost(),
+            _ if class.is_bulk() => {
+                load.bulk.interval_cost += charge.get_rate_cost();
+                self.interval.bulk_cost += charge.cost;
+            }
+            _ => self.writes.interval_cost += charge.cost,
+        }
         let index = usize::from(class.is_bulk());
-        (load.peak[index], load.used_at) =
-            (load.peak[index].max(load.in_flight[index] + charge.cost), now);
-        // A read is in flight only while it waits for its timestamp, which is no load.
-        let is_read = matches!(class, WorkClass::Read | WorkClass::Scan | WorkClass::Listen);
-        let held_cost = if is_read { 0 } else { charge.cost };
-        load.in_flight[index] += held_cost;
-        self.interval.bulk_cost += u64::from(class.is_bulk()) * charge.cost;
+        if class != WorkClass::Read {
+            load.peak[index] = load.peak[index].max(load.in_flight[index] + charge.cost);
+        }
+        if matches!(class, WorkClass::Read | WorkClass::Scan | WorkClass::Listen) {
+            return None;
+        }
+        load.in_flight[index] += charge.cost;
         if matches!(class, WorkClass::Write | WorkClass::BulkWrite) {
             let (tenant, lead) = &mut self.vote;
             if *tenant == charge.flow.key {
@@ -190,8 +284,8 @@ impl GrantController {
         let min_total = self.get_min_total();
         let is_unloaded = self.in_flight[0] < min_total * self.gateways.len() as u64
             && (self.in_flight[1] == 0 || self.grant.total <= min_total);
-        self.in_flight[index] += held_cost;
-        (!is_read).then_some(Work { gateway, charge, admitted_at: now, is_unloaded })
+        self.in_flight[index] += charge.cost;
+        Some(Work { gateway, charge, admitted_at: now, is_unloaded })
     }
 
     fn get_min_total(&self) -> u64 {
@@ -206,7 +300,8 @@ impl GrantController {
         load.in_flight[usize::from(flow.class.is_bulk())] -= cost;
         let latency = now.saturating_sub(admitted_at);
         let samples = match flow.class {
-            _ if !is_logged || admitted_at < self.reduced_at => return,
+            // A repeated part gets its earlier vote at once.
+            _ if !is_logged || latency.is_zero() || admitted_at < self.reduced_at => return,
             WorkClass::BulkWrite => &mut self.interval.bulk_writes,
             WorkClass::Write if flow.key == self.majority_tenant => &mut self.interval.majority,
             WorkClass::Write => &mut self.interval.others,
@@ -242,59 +337,115 @@ impl GrantController {
         if now < self.updated_at + UPDATE_INTERVAL {
             return Vec::new();
         }
-        self.updated_at = now;
+        let duration = now - std::mem::replace(&mut self.updated_at, now);
         (self.majority_tenant, self.vote.1) = (self.vote.0, self.vote.1 / 2);
-        let (mut interval, previous, max) =
-            (std::mem::take(&mut self.interval), self.grant, self.max_grant);
-        let is_active =
-            |it: &GatewayLoad| it.in_flight != [0; 2] || now < it.used_at + GATEWAY_TIMEOUT;
-        self.gateways.retain(|_, load| is_active(load));
-        let [used, used_by_bulk] =
-            [0, 1].map(|index| self.gateways.values().map(|it| it.peak[index]).max().unwrap_or(0));
-        self.gateways.values_mut().for_each(|load| load.peak = load.in_flight);
+        let mut interval = std::mem::take(&mut self.interval);
+        let demand = self.measure_demand(now, duration);
         let base = 2 * self.get_base_latency(now, round_trip);
-
+        let write_rate = self.writes.update_mean(duration);
         // A dominant tenant's writes may wait for each other's keys while the node is idle.
         let latency = interval.others.get_percentile(25).or(interval.majority.get_percentile(25));
-        let is_stalled = latency.is_none() && self.in_flight[0] > 0;
-        if !is_stalled {
-            let excess = latency.unwrap_or_default().div_duration_f64(base + MAX_QUEUE_DELAY);
-            let min = self.get_min_total();
-            self.grant.total = adjust_limit(previous.total, excess, used, (min, max.total));
-            if self.grant.total < previous.total {
-                self.reduced_at = now;
-            }
-        }
-
-        let tail = interval.others.get_percentile(90).or(interval.forwarded.get_percentile(90));
-        let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost
-            && interval.majority_cost >= MIN_INTERFERING_COST;
-        if let Some(tail) = tail
-            && (!has_dominant_tenant || previous.dominant.min(used) <= MIN_LIMIT)
-        {
-            self.usual_latency = (7 * self.usual_latency + tail) / 8;
-        }
-        let target = base.max(self.usual_latency) + MAX_INTERFERENCE_DELAY;
-        let excess =
-            tail.filter(|_| has_dominant_tenant).unwrap_or_default().div_duration_f64(target);
-        self.grant.dominant =
-            adjust_limit(previous.dominant, excess, used, (MIN_LIMIT, max.dominant));
-
-        let tail = tail.filter(|_| interval.bulk_cost.max(used_by_bulk) >= MIN_INTERFERING_COST);
-        let own_latency = interval.bulk_writes.get_percentile(25);
-        let excesses = [(tail, MAX_INTERFERENCE_DELAY), (own_latency, MAX_BULK_LATENCY)]
-            .map(|(latency, delay)| latency.unwrap_or_default().div_duration_f64(base + delay));
-        if tail.or(own_latency).is_some() || self.in_flight[1] == 0 {
-            let excess = excesses[0].max(excesses[1]);
-            self.grant.bulk =
-                adjust_limit(previous.bulk, excess, used_by_bulk, (MIN_LIMIT, max.bulk));
-        }
-
-        if 2 * used >= self.grant.total.min(previous.total) && self.grant.total < max.total {
+        if 2 * demand.total >= self.grant.total && self.grant.total < self.max_grant.total {
             let period = self.saturated.filter(|(_, last)| now < *last + SATURATION_DURATION / 2);
             self.saturated = Some((period.map_or(now, |(first, _)| first), now));
         }
+        let is_stalled = latency.is_none() && self.in_flight[0] > 0;
+        if !is_stalled {
+            let excess = latency.unwrap_or_default().div_duration_f64(base + MAX_QUEUE_DELAY);
+            self.adjust_small_limits(now, excess, &demand, write_rate);
+        }
+        self.adjust_interfering_limits(&mut interval, base, &demand);
         self.list_recipients(now)
+    }
+
+    /// Ends the interval of each gateway, which has lasted for `duration`.
+    fn measure_demand(&mut self, now: Monotonic, duration: Duration) -> Demand {
+        self.gateways.retain(|_, it| it.in_flight != [0; 2] || now < it.used_at + GATEWAY_TIMEOUT);
+        let mut demand = Demand::default();
+        for load in self.gateways.values_mut() {
+            let [total, bulk] = std::mem::replace(&mut load.peak, load.in_flight);
+            let (read_rate, bulk_rate) =
+                (load.reads.update_mean(duration), load.bulk.update_mean(duration));
+            demand.total = demand.total.max(total);
+            demand.bulk = demand.bulk.max(bulk).max(bulk_rate as u64 / BULK_RATE_FACTOR);
+            demand.read_rate = demand.read_rate.max(read_rate);
+            demand.read_rate_sum += read_rate;
+        }
+        demand
+    }
+
+    /// Adjusts `total` and `read_rate` to the `excess` of the latency. Reads above their share give way first.
+    fn adjust_small_limits(
+        &mut self,
+        now: Monotonic,
+        excess: f64,
+        demand: &Demand,
+        write_rate: f64,
+    ) {
+        let (previous, max) = (self.grant, self.max_grant);
+        let read_excess =
+            demand.read_rate_sum / (write_rate / WRITES_PER_READ).max(MIN_LIMIT as f64);
+        let do_writes_wait =
+            self.saturated.is_some_and(|(_, last)| now < last + 4 * UPDATE_INTERVAL);
+        let do_reads_give_way = !do_writes_wait && excess > 1.0 && read_excess > MIN_READ_EXCESS;
+        if !do_reads_give_way {
+            let limits = (self.get_min_total(), max.total);
+            self.grant.total = adjust_limit(previous.total, excess, demand.total, limits);
+        }
+        let read_excess = if do_writes_wait { read_excess } else { read_excess.min(excess.sqrt()) };
+        self.grant.read_rate = if read_excess > 1.0 {
+            previous.read_rate.min((demand.read_rate / read_excess) as u64).max(1)
+        } else {
+            // A rate above the capacity adds to the queue for as long as it lasts, so one that is in use grows slowly.
+            let is_in_use = 2.0 * demand.read_rate >= previous.read_rate as f64;
+            (previous.read_rate + previous.read_rate.div_ceil(if is_in_use { 16 } else { 4 }))
+                .min(max.read_rate)
+        };
+        if self.grant.total < previous.total
+            || !do_writes_wait && self.grant.read_rate < previous.read_rate
+        {
+            self.reduced_at = now;
+        }
+    }
+
+    /// Adjusts `dominant` and `bulk` to the latency of the other tenants' writes.
+    fn adjust_interfering_limits(
+        &mut self,
+        interval: &mut Interval,
+        base: Duration,
+        demand: &Demand,
+    ) {
+        let (previous, max) = (self.grant, self.max_grant);
+        let tail = interval.others.get_percentile(90).or(interval.forwarded.get_percentile(90));
+        let backlog_excess = if self.has_backlog { 2.0 } else { 0.0 };
+
+        let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost
+            && interval.majority_cost >= MIN_INTERFERING_COST;
+        let is_least = previous.dominant.min(demand.total) <= MIN_LIMIT;
+        let excess = self.latency_without_dominant.measure_excess(
+            (tail, base),
+            has_dominant_tenant,
+            is_least,
+        );
+        let excess = if has_dominant_tenant { excess.max(backlog_excess) } else { excess };
+        self.grant.dominant =
+            adjust_limit(previous.dominant, excess, demand.total, (MIN_LIMIT, max.dominant));
+
+        let has_bulk_work = interval.bulk_cost.max(demand.bulk) >= MIN_INTERFERING_COST;
+        let is_least = previous.bulk <= 2 * BULK_LIMITS.0;
+        let excess =
+            self.latency_without_bulk.measure_excess((tail, base), has_bulk_work, is_least);
+        let own_latency = interval.bulk_writes.get_percentile(25);
+        if tail.or(own_latency).is_some() || self.in_flight[1] == 0 || self.has_backlog {
+            let own_excess =
+                own_latency.unwrap_or_default().div_duration_f64(base + MAX_BULK_LATENCY);
+            let excess = excess.max(own_excess).max(backlog_excess);
+            // Only a limit that is in use exceeds the default.
+            let max_limit =
+                (4 * demand.bulk).max(previous.bulk / 8 * 7).clamp(max.bulk, BULK_LIMITS.1);
+            self.grant.bulk =
+                adjust_limit(previous.bulk, excess, demand.bulk, (BULK_LIMITS.0, max_limit));
+        }
     }
 
     /// Returns whether small requests have lately had to wait for this leader.
@@ -306,9 +457,8 @@ impl GrantController {
 
     fn list_recipients(&mut self, now: Monotonic) -> Vec<NodeId> {
         let (grant, (sent, sent_at)) = (self.grant, self.sent);
-        let limits =
-            [(grant.total, sent.total), (grant.dominant, sent.dominant), (grant.bulk, sent.bulk)];
-        let has_changed = limits.iter().any(|(limit, sent)| 8 * limit.abs_diff(*sent) > *sent);
+        let mut limits = grant.list_limits().into_iter().zip(sent.list_limits());
+        let has_changed = limits.any(|(limit, sent)| 8 * limit.abs_diff(sent) > sent);
         let is_default = grant == Grant::default() && sent == grant;
         if is_default || !has_changed && now < sent_at + REPEAT_INTERVAL {
             return Vec::new();

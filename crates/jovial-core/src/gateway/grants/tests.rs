@@ -14,9 +14,11 @@ struct Model {
     delay: Duration,
     /// The part of `delay` that is the network's.
     round_trip: Duration,
+    /// Is added to a third of the requests.
+    jitter: Duration,
     cost_per_step: u64,
     busy_until: Monotonic,
-    in_flight: VecDeque<(Monotonic, Work)>,
+    in_flight: Vec<(Monotonic, Work)>,
     message_count: usize,
 }
 
@@ -36,9 +38,10 @@ impl Model {
             now: Monotonic::ZERO,
             delay: Duration::from_millis(delay_ms),
             round_trip: Duration::from_millis(delay_ms) / 2,
+            jitter: Duration::ZERO,
             cost_per_step,
             busy_until: Monotonic::ZERO,
-            in_flight: VecDeque::new(),
+            in_flight: Vec::new(),
             message_count: 0,
         }
     }
@@ -48,7 +51,8 @@ impl Model {
         self.busy_until =
             self.busy_until.max(self.now) + STEP * cost as u32 / self.cost_per_step as u32;
         let work = self.controller.begin_work(self.now, NodeId(1), charge).unwrap();
-        self.in_flight.push_back((self.busy_until + self.delay, work));
+        let jitter = self.jitter * u32::from(self.now.as_millis().is_multiple_of(3));
+        self.in_flight.push((self.busy_until + self.delay + jitter, work));
         self.busy_until + self.delay - self.now
     }
 
@@ -57,7 +61,7 @@ impl Model {
         let (mut summary, mut offered_cost) = (Summary::default(), 0);
         for step in 0..30_000 {
             self.now += STEP;
-            while let Some((_, work)) = self.in_flight.pop_front_if(|(at, _)| *at <= self.now) {
+            for (_, work) in self.in_flight.extract_if(.., |(at, _)| *at <= self.now) {
                 self.controller.finish_work(self.now, work, true);
             }
             self.message_count += self.controller.update_grant(self.now, self.round_trip).len();
@@ -66,7 +70,7 @@ impl Model {
                 summary.mean_latency_ms +=
                     weight * self.start_work(WorkClass::Write, 0, 1).as_millis() as u64;
             }
-            let Grant { total, dominant, bulk } = self.controller.grant();
+            let Grant { total, dominant, bulk, .. } = self.controller.grant();
             let limit = match (class, tenant_count) {
                 (_, 0) => 0,
                 (WorkClass::BulkWrite, _) => bulk,
@@ -105,7 +109,8 @@ fn follow_bandwidth_times_delay_under_overload() {
     for (delay_ms, cost_per_step) in [(2, 10), (2, 100), (44, 10), (44, 100), (200, 50)] {
         let mut model = Model::new(delay_ms, cost_per_step);
         let summary = model.run_load(WorkClass::Write, 20, 4);
-        let is_expected = summary.busy_percent >= 95 && summary.mean_latency_ms < 60 + 3 * delay_ms;
+        let is_expected =
+            summary.busy_percent >= 95 && summary.mean_latency_ms < 130 + 3 * delay_ms;
         assert!(is_expected, "delay_ms={delay_ms}, cost_per_step={cost_per_step}: {summary:?}");
         assert!(model.controller.is_saturated(model.now));
         model.run_load(WorkClass::Write, 0, 1);
@@ -160,5 +165,70 @@ fn limit_dominant_tenant_for_writes_that_node_only_forwards() {
             controller.update_grant(now + UPDATE_INTERVAL, Duration::ZERO);
         }
         assert_eq!(controller.grant().dominant < 500, is_limited);
+    }
+}
+
+#[test]
+fn widen_bulk_limit_again_if_least_limit_does_not_help_others() {
+    let mut model = Model::new(2, 100);
+    model.run_load(WorkClass::BulkWrite, 24, 256);
+    // Another process delays a third of the syncs.
+    model.jitter = Duration::from_millis(30);
+    let summary = model.run_load(WorkClass::BulkWrite, 24, 256);
+    assert!(summary.busy_percent >= 80, "{summary:?}");
+}
+
+#[test]
+fn limit_bulk_writes_and_dominant_tenant_before_log_is_full() {
+    for (class, cost) in [(WorkClass::Write, 4), (WorkClass::BulkWrite, 256)] {
+        let mut model = Model::new(2, 100);
+        model.controller.has_backlog = true;
+        model.run_load(class, 1, cost);
+        let Grant { total, dominant, bulk, .. } = model.controller.grant();
+        assert_eq!(total, Grant::default().total);
+        assert_eq!(if class.is_bulk() { bulk - BULK_LIMITS.0 } else { dominant - MIN_LIMIT }, 0);
+    }
+}
+
+/// Returns the percentages of a node's capacity that writes and reads get, when they offer `percents`.
+/// Each has a gateway of its own, as with three nodes, and the node works in batches of 30 ms.
+fn divide_capacity(percents: [u64; 2]) -> [u64; 2] {
+    const BATCH_DURATION: Duration = Duration::from_millis(30);
+    const COST: u64 = 4;
+    // At this cost, 100 requests are the capacity of one batch.
+    let (mut controller, mut counts) = (GrantController::new(Grant::default().total), [0; 2]);
+    let mut queue = VecDeque::new();
+    for (index, now) in (0..2000).map(|index| (index, BATCH_DURATION * index)) {
+        for work in Vec::from_iter((0..100).map_while(|_| queue.pop_front())) {
+            counts[usize::from(Option::is_none(&work))] += u64::from(index >= 1000);
+            work.into_iter().for_each(|work| controller.finish_work(now, work, true));
+        }
+        controller.update_grant(now, Duration::ZERO);
+        let Grant { total, read_rate, .. } = controller.grant();
+        let write_count = percents[0].min(total.saturating_sub(controller.in_flight[0]) / COST);
+        let read_count = percents[1].min((read_rate * 3 / 5).div_ceil(COST));
+        for (gateway, class, count) in
+            [(1, WorkClass::Write, write_count), (2, WorkClass::Read, read_count)]
+        {
+            let build_charge = |key| Charge { flow: Flow { class, key }, cost: COST };
+            let begin_work = |key| controller.begin_work(now, NodeId(gateway), build_charge(key));
+            queue.extend((0..count).map(begin_work));
+        }
+    }
+    counts.map(|count| count / 1000)
+}
+
+#[test]
+fn serve_writes_before_reads_without_starving_them() {
+    for (offered, min_served) in [
+        ([40, 40], [40, 40]),
+        ([150, 150], [60, 25]),
+        ([300, 10], [85, 10]),
+        ([50, 300], [48, 40]),
+        ([5, 300], [4, 85]),
+    ] {
+        let served = divide_capacity(offered);
+        let is_expected = served[0] >= min_served[0] && served[1] >= min_served[1];
+        assert!(is_expected, "offered={offered:?}, served={served:?}");
     }
 }

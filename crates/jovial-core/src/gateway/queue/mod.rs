@@ -2,7 +2,9 @@
 //!
 //! A request is forwarded only once it has credits, so a leader neither queues nor refuses for load,
 //! and no vote waits behind new work. A transaction takes the credits of its leaders in order of their ids.
-//! Each leader has its own queue, which serves its flows fairly.
+//! Each leader has a queue for each lane, which serves its flows fairly.
+
+mod pacer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use jovial_types::NodeId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::pacer::Pacer;
 use super::charge::{Charge, Flow};
 use super::grants::Grant;
 use crate::{Caller, Monotonic};
@@ -24,10 +27,6 @@ const LISTEN_DURATION: Duration = Duration::from_millis(20);
 /// With `LISTEN_DURATION`, this is about 250,000 targets a second. Polls repeat as fast as they may, so
 /// without it they would always use up the delay that `Grant::bulk` allows.
 const MAX_LISTEN_COST: u64 = 160;
-/// A read may wait for its timestamp, at no cost. So it has at most this many credits, for this
-/// long, and all reads together at most half of the total. Its whole cost counts in the queue.
-const MAX_READ_COST: u64 = 32;
-const MAX_READ_DURATION: Duration = Duration::from_millis(100);
 
 /// The credits of one request.
 pub struct Ticket {
@@ -52,11 +51,6 @@ impl Ticket {
         }
     }
 
-    fn has_expired(&self, now: Monotonic) -> bool {
-        let is_read = matches!(self.flow.class, WorkClass::Read | WorkClass::Scan);
-        now >= self.deadline || is_read && now >= self.started_at + MAX_READ_DURATION
-    }
-
     pub fn add_cost(&mut self, leader: NodeId, cost: u64) {
         match self.costs.binary_search_by_key(&leader, |(node, _)| *node) {
             Ok(index) => self.costs[index].1 += cost,
@@ -72,55 +66,83 @@ struct Waiter<T> {
     request: T,
 }
 
-/// The cost in flight to one leader.
+/// What this gateway has sent to one leader.
 #[derive(Default)]
 struct Usage {
     grant: Grant,
-    /// Of the classes that `Grant::total` limits.
-    total: u64,
-    /// The part of `total` that key-range reads have.
-    reads: u64,
-    bulk_writes: u64,
-    /// Has no zero.
+    /// The cost in flight of each lane.
+    in_flight: [u64; WorkClass::LANE_COUNT],
+    /// The same for each flow. Has no zero.
     by_flow: FxHashMap<Flow, u64>,
+    pacers: [Pacer; WorkClass::LANE_COUNT],
+}
+
+/// The classes that have a rate. Each is the only one of its lane.
+const PACED_CLASSES: [WorkClass; 3] = [WorkClass::Read, WorkClass::Scan, WorkClass::BulkWrite];
+
+/// Returns whether a request of `class` keeps its credits after it has started.
+fn counts_in_flight(class: WorkClass) -> bool {
+    !matches!(class, WorkClass::Read | WorkClass::Scan)
 }
 
 impl Usage {
-    fn can_start(&self, flow: Flow) -> bool {
-        let used = self.by_flow.get(&flow).copied().unwrap_or(0);
+    fn get_rate(&self, class: WorkClass) -> u64 {
+        if class == WorkClass::Read { self.grant.read_rate } else { self.grant.get_bulk_rate() }
+    }
+
+    fn advance_time(&mut self, now: Monotonic, class: WorkClass) {
+        if PACED_CLASSES.contains(&class) {
+            let rate = self.get_rate(class);
+            self.pacers[class.get_lane()].advance_time(now, rate);
+        }
+    }
+
+    /// Returns when the rate of `class` allows another request, if it allows none now.
+    fn get_resume_time(&self, class: WorkClass) -> Option<Monotonic> {
+        self.pacers[class.get_lane()].get_resume_time(self.get_rate(class))
+    }
+
+    /// Returns whether some flow in the lane of `class` may start.
+    fn has_credits(&self, class: WorkClass) -> bool {
+        let in_flight = self.in_flight[class.get_lane()];
+        match class {
+            WorkClass::Listen => true,
+            WorkClass::BulkWrite if in_flight >= self.grant.bulk => false,
+            _ if PACED_CLASSES.contains(&class) => self.get_resume_time(class).is_none(),
+            _ => in_flight < self.grant.total,
+        }
+    }
+
+    /// Returns whether `flow` may start, if its lane has credits.
+    fn is_within_share(&self, flow: Flow) -> bool {
+        if PACED_CLASSES.contains(&flow.class) {
+            return true;
+        }
+        let (used, total) =
+            (self.by_flow.get(&flow).copied().unwrap_or(0), self.in_flight[flow.class.get_lane()]);
         match flow.class {
-            WorkClass::BulkWrite => self.bulk_writes < self.grant.bulk,
-            WorkClass::Scan => used < self.grant.bulk,
             WorkClass::Listen => used < self.grant.bulk.min(MAX_LISTEN_COST),
-            WorkClass::Read if 2 * self.reads >= self.grant.total => false,
-            // A flow whose requests wait, as for a key or a timestamp, leaves credits for the others.
-            _ => {
-                used + self.total < self.grant.total && 2 * used < self.total + self.grant.dominant
-            }
+            // A flow whose requests wait, as for a key, leaves credits for the others.
+            _ => used + total < self.grant.total && 2 * used < total + self.grant.dominant,
         }
     }
 
-    /// Applies `update` to each sum that a charge counts in, and to the cost that it counts as.
-    fn update_sums(&mut self, Charge { flow, cost }: Charge, update: impl Fn(&mut u64, u64)) {
-        let cost = if flow.class == WorkClass::Read { cost.min(MAX_READ_COST) } else { cost };
-        for (sum, is_counted) in [
-            (self.by_flow.entry(flow).or_default(), true),
-            (&mut self.total, !flow.class.is_bulk()),
-            (&mut self.reads, flow.class == WorkClass::Read),
-            (&mut self.bulk_writes, flow.class == WorkClass::BulkWrite),
-        ] {
-            is_counted.then(|| update(sum, cost));
+    fn add_charge(&mut self, charge @ Charge { flow, cost }: Charge) {
+        if PACED_CLASSES.contains(&flow.class) {
+            self.pacers[flow.class.get_lane()].add_cost(charge.get_rate_cost());
+        }
+        if counts_in_flight(flow.class) {
+            self.in_flight[flow.class.get_lane()] += cost;
+            *self.by_flow.entry(flow).or_default() += cost;
         }
     }
 
-    fn add_charge(&mut self, charge: Charge) {
-        self.update_sums(charge, |sum, cost| *sum += cost);
-    }
-
-    fn remove_charge(&mut self, charge: Charge) {
-        self.update_sums(charge, |sum, cost| *sum -= cost);
-        if self.by_flow[&charge.flow] == 0 {
-            self.by_flow.remove(&charge.flow);
+    fn remove_charge(&mut self, Charge { flow, cost }: Charge) {
+        self.in_flight[flow.class.get_lane()] -= cost;
+        let used = self.by_flow.get_mut(&flow).expect("a flow with credits has a sum");
+        *used -= cost;
+        if *used == 0 {
+            self.by_flow.remove(&flow);
         }
     }
 }
@@ -128,12 +150,37 @@ impl Usage {
 struct LeaderQueue<T> {
     usage: Usage,
     granted_at: Monotonic,
-    waiters: FairQueue<Flow, Waiter<T>>,
+    lanes: [FairQueue<Flow, Waiter<T>>; WorkClass::LANE_COUNT],
 }
 
 impl<T> Default for LeaderQueue<T> {
     fn default() -> Self {
-        Self { usage: Usage::default(), granted_at: Monotonic::ZERO, waiters: FairQueue::default() }
+        Self { usage: Usage::default(), granted_at: Monotonic::ZERO, lanes: Default::default() }
+    }
+}
+
+impl<T> LeaderQueue<T> {
+    fn count_waiters(&self) -> usize {
+        self.lanes.iter().map(FairQueue::len).sum()
+    }
+
+    /// Removes a waiter that may take its credits.
+    fn pop_waiter(&mut self, now: Monotonic) -> Option<(Flow, Waiter<T>)> {
+        let Self { usage, lanes, .. } = self;
+        [WorkClass::Write, WorkClass::Listen].into_iter().chain(PACED_CLASSES).find_map(|class| {
+            let waiters = Some(&mut lanes[class.get_lane()]).filter(|it| !it.is_empty())?;
+            usage.advance_time(now, class);
+            usage.has_credits(class).then(|| waiters.pop(|flow| usage.is_within_share(*flow)))?
+        })
+    }
+
+    /// Returns when a waiter will be within its rate.
+    fn get_resume_time(&self) -> Monotonic {
+        let waiting = PACED_CLASSES.into_iter().filter(|it| !self.lanes[it.get_lane()].is_empty());
+        waiting
+            .filter_map(|class| self.usage.get_resume_time(class))
+            .min()
+            .unwrap_or(Monotonic::MAX)
     }
 }
 
@@ -141,6 +188,8 @@ pub struct GatewayQueue<T> {
     leaders: BTreeMap<NodeId, LeaderQueue<T>>,
     /// The leaders that have waiters and may have credits for them.
     unchecked: Vec<NodeId>,
+    /// When a waiter of any leader will be within its rate.
+    resume_at: Monotonic,
     tickets: FxHashMap<Caller, Ticket>,
     /// The tickets of listens, oldest first.
     listens: VecDeque<Ticket>,
@@ -149,13 +198,13 @@ pub struct GatewayQueue<T> {
 impl<T> Default for GatewayQueue<T> {
     fn default() -> Self {
         let (leaders, unchecked, tickets, listens) = Default::default();
-        Self { leaders, unchecked, tickets, listens }
+        Self { leaders, unchecked, resume_at: Monotonic::MAX, tickets, listens }
     }
 }
 
 impl<T> GatewayQueue<T> {
     fn count_waiters(&self) -> usize {
-        self.leaders.values().map(|leader| leader.waiters.len()).sum()
+        self.leaders.values().map(LeaderQueue::count_waiters).sum()
     }
 
     /// Returns `request` if it may start now. Otherwise `pop_request` or `take_expired` will return it.
@@ -177,11 +226,17 @@ impl<T> GatewayQueue<T> {
         let flow = waiter.ticket.flow;
         while let Some(&(node, cost)) = waiter.ticket.costs.get(waiter.ticket.acquired_count) {
             let leader = self.leaders.entry(node).or_default();
-            let must_wait = !leader.usage.can_start(flow)
-                || leader.waiters.count_items(&flow) > 0
-                || self.unchecked.contains(&node);
-            if must_wait {
-                leader.waiters.push(flow, cost * flow.class.get_cost_factor(), waiter);
+            leader.usage.advance_time(now, flow.class);
+            let waiters = &mut leader.lanes[flow.class.get_lane()];
+            // The waiters of a paced lane are all ahead of it.
+            let is_behind = match PACED_CLASSES.contains(&flow.class) {
+                true => !waiters.is_empty(),
+                false => waiters.count_items(&flow) > 0 || self.unchecked.contains(&node),
+            };
+            let usage = &leader.usage;
+            if is_behind || !usage.has_credits(flow.class) || !usage.is_within_share(flow) {
+                waiters.push(flow, cost * flow.class.get_cost_factor(), waiter);
+                self.resume_at = self.resume_at.min(leader.get_resume_time());
                 return None;
             }
             leader.usage.add_charge(Charge { flow, cost });
@@ -203,15 +258,21 @@ impl<T> GatewayQueue<T> {
         {
             self.return_credits(&ticket);
         }
+        if now >= self.resume_at {
+            self.resume_at = Monotonic::MAX;
+            Vec::from_iter(self.leaders.keys().copied())
+                .into_iter()
+                .for_each(|it| self.schedule_check(it));
+        }
         while let Some(node) = self.unchecked.last() {
-            let LeaderQueue { usage, waiters, .. } =
-                self.leaders.get_mut(node).expect("a leader with waiters is kept");
-            let Some((flow, mut waiter)) = waiters.pop(|flow| usage.can_start(*flow)) else {
+            let leader = self.leaders.get_mut(node).expect("a leader with waiters is kept");
+            let Some((flow, mut waiter)) = leader.pop_waiter(now) else {
+                self.resume_at = self.resume_at.min(leader.get_resume_time());
                 self.unchecked.pop();
                 continue;
             };
             let (_, cost) = waiter.ticket.costs[waiter.ticket.acquired_count];
-            usage.add_charge(Charge { flow, cost });
+            leader.usage.add_charge(Charge { flow, cost });
             waiter.ticket.acquired_count += 1;
             if let Some(started) = self.advance_waiter(now, waiter) {
                 return Some(started);
@@ -231,6 +292,9 @@ impl<T> GatewayQueue<T> {
     }
 
     fn return_credits(&mut self, ticket: &Ticket) {
+        if !counts_in_flight(ticket.flow.class) {
+            return;
+        }
         for &(node, cost) in &ticket.costs[..ticket.acquired_count] {
             let leader = self.leaders.get_mut(&node).expect("a leader with credits in use is kept");
             leader.usage.remove_charge(Charge { flow: ticket.flow, cost });
@@ -239,30 +303,33 @@ impl<T> GatewayQueue<T> {
     }
 
     fn schedule_check(&mut self, node: NodeId) {
-        if !self.leaders[&node].waiters.is_empty() && !self.unchecked.contains(&node) {
+        if self.leaders[&node].count_waiters() > 0 && !self.unchecked.contains(&node) {
             self.unchecked.push(node);
         }
     }
 
     pub fn set_grant(&mut self, now: Monotonic, node: NodeId, grant: Grant) {
         let leader = self.leaders.entry(node).or_default();
+        PACED_CLASSES.into_iter().for_each(|class| leader.usage.advance_time(now, class));
         (leader.usage.grant, leader.granted_at) = (grant, now);
         self.schedule_check(node);
     }
 
     /// Removes the requests that have waited too long, and returns each with the leader that it waited for.
-    /// Also ends the grants that were not repeated, and takes back the credits of overdue requests and of waiting reads.
+    /// Also ends the grants that were not repeated, and takes back the credits of overdue requests.
     pub fn take_expired(&mut self, now: Monotonic) -> Vec<(Caller, NodeId)> {
         if self.count_waiters() > 0 {
-            for (_, ticket) in Vec::from_iter(self.tickets.extract_if(|_, it| it.has_expired(now)))
-            {
+            for (_, ticket) in Vec::from_iter(self.tickets.extract_if(|_, it| now >= it.deadline)) {
                 self.return_credits(&ticket);
             }
         }
         let mut expired = Vec::new();
         for node in Vec::from_iter(self.leaders.keys().copied()) {
             let leader = self.leaders.get_mut(&node).expect("it was listed above");
-            let waiters = leader.waiters.extract_if(|waiter| now >= waiter.expires_at);
+            let lanes = leader.lanes.iter_mut();
+            let waiters = Vec::from_iter(
+                lanes.flat_map(|it| it.extract_if(|waiter| now >= waiter.expires_at)),
+            );
             if now >= leader.granted_at + GRANT_TIMEOUT {
                 self.set_grant(now, node, Grant::default());
             }
@@ -278,8 +345,8 @@ impl<T> GatewayQueue<T> {
     pub fn get_deadline(&self) -> Monotonic {
         match self.listens.front() {
             _ if !self.unchecked.is_empty() => Monotonic::ZERO,
-            Some(ticket) => ticket.started_at + LISTEN_DURATION,
-            None => Monotonic::MAX,
+            Some(ticket) => self.resume_at.min(ticket.started_at + LISTEN_DURATION),
+            None => self.resume_at,
         }
     }
 }

@@ -1,9 +1,10 @@
 use super::*;
 use crate::ConnectionId;
+use crate::gateway::grants::RATE_PERIOD;
 
 const NOW: Monotonic = Monotonic::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(4);
-const GRANT: Grant = Grant { total: 90, dominant: 1000, bulk: 32 };
+const GRANT: Grant = Grant { total: 90, dominant: 1000, bulk: 32, read_rate: 100 };
 
 /// Each request is the key of its flow.
 struct Fixture {
@@ -53,15 +54,24 @@ impl Fixture {
         keys
     }
 
+    /// Answers each request as it starts, for `duration`. Returns their flows.
+    fn serve_paced_requests(&mut self, duration: Duration) -> Vec<u64> {
+        let (mut now, mut keys) = (NOW, Vec::new());
+        while now <= NOW + duration {
+            while let Some((caller, key)) = self.queue.pop_request(now) {
+                self.queue.release_request(caller).unwrap();
+                keys.push(key);
+            }
+            assert!(self.queue.get_deadline() > now);
+            now = self.queue.get_deadline();
+        }
+        keys
+    }
+
     fn assert_idle(&self) {
         assert!(self.queue.tickets.is_empty() && self.queue.count_waiters() == 0);
         for LeaderQueue { usage, .. } in self.queue.leaders.values() {
-            assert!(
-                usage.total == 0
-                    && usage.reads == 0
-                    && usage.bulk_writes == 0
-                    && usage.by_flow.is_empty()
-            );
+            assert!(usage.in_flight.iter().all(|cost| *cost == 0) && usage.by_flow.is_empty());
         }
     }
 }
@@ -85,7 +95,7 @@ fn keep_dominant_tenant_near_others() {
 #[test]
 fn start_request_above_every_limit() {
     let mut fixture = Fixture::new(GRANT);
-    for class in [WorkClass::BulkWrite, WorkClass::Scan, WorkClass::Write] {
+    for class in [WorkClass::BulkWrite, WorkClass::Write] {
         assert_eq!(
             fixture.submit_requests((class, 1), (&[1, 1, 2], 5000), 2).len(),
             1,
@@ -99,17 +109,35 @@ fn limit_bulk_writes_of_all_tenants_together_and_serve_each() {
     let mut fixture = Fixture::new(GRANT);
     let submit = |tenant| fixture.submit_requests((WorkClass::BulkWrite, tenant), (&[1], 256), 3);
     let started = Vec::from_iter((1..=3).flat_map(submit));
-    assert_eq!(fixture.serve_requests(started, 100), [1, 2, 3, 1, 2, 3, 2, 3]);
+    assert_eq!(started.len(), 1);
+    fixture.queue.release_request(started[0]).unwrap();
+    assert_eq!(fixture.serve_paced_requests(TIMEOUT), [1, 2, 3, 1, 2, 3, 2, 3]);
     fixture.assert_idle();
 }
 
 #[test]
-fn serve_writes_before_reads_without_starving_them() {
-    let mut fixture = Fixture::new(Grant { total: 1, ..GRANT });
-    let started = fixture.submit_writes(1, &[1], 1000);
-    fixture.submit_requests((WorkClass::Read, 2), (&[1], 1), 1000);
-    let keys = fixture.serve_requests(started, 300);
-    assert_eq!(keys.iter().filter(|key| **key == 2).count(), 100);
+fn start_reads_and_bulk_work_at_their_rates() {
+    for (class, cost, rate) in [
+        (WorkClass::Read, 2, GRANT.read_rate),
+        (WorkClass::Scan, 64, GRANT.get_bulk_rate()),
+        (WorkClass::BulkWrite, 256, GRANT.get_bulk_rate()),
+    ] {
+        let mut fixture = Fixture::new(GRANT);
+        let started = fixture.submit_requests((class, 1), (&[1], cost), 5000);
+        assert_eq!(fixture.submit_writes(1, &[1], 1).len(), 1, "{class:?}");
+        started.iter().for_each(|caller| drop(fixture.queue.release_request(*caller)));
+        let started_cost = fixture.serve_paced_requests(40 * RATE_PERIOD).len() as u64 * cost;
+        assert!((39 * rate..=42 * rate).contains(&started_cost), "{class:?}: {started_cost}");
+    }
+}
+
+#[test]
+fn start_waiting_reads_at_new_rate() {
+    let mut fixture = Fixture::new(Grant { read_rate: 1, ..GRANT });
+    assert_eq!(fixture.submit_requests((WorkClass::Read, 1), (&[1], 64), 10).len(), 1);
+    assert_eq!(fixture.serve_paced_requests(RATE_PERIOD), []);
+    fixture.queue.set_grant(NOW, NodeId(1), Grant::default());
+    assert_eq!(fixture.serve_paced_requests(Duration::ZERO).len(), 9);
 }
 
 #[test]
@@ -143,15 +171,13 @@ fn take_back_credits_of_requests_past_their_deadline() {
 }
 
 #[test]
-fn leave_credits_for_writes_beside_reads_that_wait_for_their_timestamp() {
+fn start_writes_and_narrow_reads_beside_wide_reads_that_wait_for_their_timestamp() {
     let mut fixture = Fixture::new(GRANT);
     let submit = |tenant| fixture.submit_requests((WorkClass::Read, tenant), (&[1], 2000), 1);
     assert_eq!((1..=24).flat_map(submit).count(), 2);
-    assert_eq!(fixture.submit_writes(25, &[1], 13).len(), 13);
+    assert_eq!(fixture.submit_writes(25, &[1], 45).len(), 45);
     assert_eq!(fixture.submit_requests((WorkClass::Read, 25), (&[1], 2), 1), []);
-    let now = NOW + MAX_READ_DURATION;
-    assert_eq!(fixture.queue.take_expired(now), []);
-    assert_eq!(fixture.queue.pop_request(now).unwrap().1, 25);
+    assert_eq!(fixture.serve_paced_requests(RATE_PERIOD)[0], 25);
 }
 
 #[test]
