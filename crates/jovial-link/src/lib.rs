@@ -3,14 +3,16 @@
 //! Nothing here performs I/O or reads a clock. A time is a `Duration` since any fixed origin.
 #![warn(missing_docs)]
 
+mod batching;
 mod chunk_queue;
 mod credit_window;
 mod failure_detector;
 mod fair_queue;
 mod scheduler;
 
+pub use batching::{BatchPolicy, LoadMeter, MAX_ROUND_INTERVAL, MIN_PAUSE, ThreadTimes};
 pub use chunk_queue::{ChunkQueue, Divisible};
 pub use credit_window::{CreditWindow, MAX_SMALL_MESSAGE_BYTES};
 pub use failure_detector::{FailureDetector, RunningClock};
 pub use fair_queue::FairQueue;
-pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteBudget, WriteClass};
+pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteClass};

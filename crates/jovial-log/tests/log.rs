@@ -383,9 +383,11 @@ fn lose_nothing_with_a_damaged_tail_copy_and_detect_the_loss_of_both_copies() {
         assert_eq!(result, (Trust::Unverified, true), "start={start}");
     }
     let record_start = write.record.start;
-    let damages: [&dyn Fn(&mut Vec<u8>); 2] =
-        [&|bytes| bytes.truncate(record_start), &|bytes| bytes[record_start..].fill(0)];
-    for damage in damages {
+    for length in [record_start, SEGMENT_BYTES] {
+        let damage = |bytes: &mut Vec<u8>| {
+            bytes.truncate(record_start);
+            bytes.resize(length, 0);
+        };
         assert_eq!(open_edited(&fixture, (&image, &write.path), damage).0, Trust::Stale);
     }
 }

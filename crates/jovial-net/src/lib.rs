@@ -44,6 +44,7 @@ pub use handshake::{
 pub use jovial_proto::{Principal, Role};
 pub use listener::{
     accept_sockets, raise_descriptor_limit, run_handshake, serve_on, start_runtime,
+    start_runtime_with,
 };
 pub use multiplexer::{Channel, Demultiplexer, Multiplexer};
 pub use pool::{FairPool, PoolShare};

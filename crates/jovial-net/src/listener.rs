@@ -9,7 +9,7 @@ use jovial_types::{Error, ErrorKind, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, watch};
 
 use crate::Connection;
@@ -112,7 +112,12 @@ pub fn serve_on<F: Future<Output = ()> + Send>(
 
 /// Starts a single-threaded runtime on a new thread, which runs until the process exits.
 pub fn start_runtime(name: &str) -> io::Result<Handle> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    start_runtime_with(name, &mut Builder::new_current_thread())
+}
+
+/// Like [`start_runtime`], with the settings of `builder`.
+pub fn start_runtime_with(name: &str, builder: &mut Builder) -> io::Result<Handle> {
+    let runtime = builder.enable_all().build()?;
     let handle = runtime.handle().clone();
     let run = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name(name.into()).spawn(run)?;

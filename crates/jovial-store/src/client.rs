@@ -4,12 +4,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
-use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
-use jovial_link::WriteClass;
+use jovial_core::{Caller, ConnectionId, Input};
 use jovial_net::{Connection, FrameReader, PoolShare, Principal, Purpose};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
@@ -49,17 +48,19 @@ struct ClientConnection {
     has_subscribed: bool,
     has_reserved: bool,
     has_own_responses: bool,
+    has_large_requests: Arc<AtomicBool>,
     /// The requests of one read from the socket, which reach the data plane together.
     data_requests: Vec<Event>,
 }
 
-/// Serves `connection` until it closes.
+/// Serves `connection` until it closes. Sets `has_large_requests` once decoding them would delay others.
 pub async fn serve_client(
     node: Arc<Node>,
     mut connection: Connection,
     id: ConnectionId,
     principal: Principal,
     purpose: Purpose,
+    has_large_requests: Arc<AtomicBool>,
 ) {
     let is_heartbeat = purpose != Purpose::Client;
     if connection.enable_keepalive().is_err() {
@@ -71,12 +72,11 @@ pub async fn serve_client(
     node.client_limits.responses.add_connection(id, sender.clone());
     let client = ClientHandle {
         limits: node.client_limits.clone(),
-        clock: node.clock,
-        write_budget: node.write_budget.clone(),
         requester: Requester { connection: id, identity: principal.to_string().into(), principal },
         sender,
         counters: node.counters.clone(),
         pending_request_count: AtomicUsize::new(0),
+        deferrable_request_count: AtomicUsize::new(0),
     };
     node.client_connection_count.fetch_add(1, Ordering::Relaxed);
     let mut connection = ClientConnection {
@@ -89,6 +89,7 @@ pub async fn serve_client(
         has_subscribed: false,
         has_reserved: false,
         has_own_responses: false,
+        has_large_requests,
         data_requests: Vec::new(),
     };
     let sender = connection.client.sender.clone();
@@ -103,10 +104,12 @@ pub async fn serve_client(
         member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
     }
     if connection.has_reserved {
+        // It must not overtake the connection's requests.
         connection
             .node
             .planes
-            .send_input(PlaneKind::Data, Input::ClientDisconnected { connection: id });
+            .requests
+            .push(Event::Input(Input::ClientDisconnected { connection: id }));
     }
     connection.client.sender.close();
     connection.node.client_connection_count.fetch_sub(1, Ordering::Relaxed);
@@ -133,6 +136,7 @@ impl ClientConnection {
         loop {
             let frame = match reader.next_frame_bytes() {
                 Some(frame_bytes) if frame_bytes > LARGE_FRAME_BYTES => {
+                    self.has_large_requests.store(true, Ordering::Relaxed);
                     Some(self.receive_large_frame(reader, frame_bytes).await?)
                 }
                 _ => reader.fill_buffer().await.map(|()| None)?,
@@ -144,7 +148,7 @@ impl ClientConnection {
             while let Some(frame) = reader.take_buffered()? {
                 self.handle_frame(frame, reader.last_frame_bytes());
             }
-            self.node.planes.data.extend(self.data_requests.drain(..));
+            self.node.planes.requests.extend(self.data_requests.drain(..));
             if self.flush_own_responses() > MAX_QUEUED_RESPONSE_BYTES {
                 self.client.sender.wait_for_capacity(MAX_QUEUED_RESPONSE_BYTES).await;
             }
@@ -157,7 +161,7 @@ impl ClientConnection {
     /// Writes the responses that this task has queued. Returns the bytes that the socket has not taken.
     fn flush_own_responses(&mut self) -> usize {
         match std::mem::take(&mut self.has_own_responses) {
-            true => self.client.flush_unscheduled(),
+            true => self.client.sender.flush(),
             false => self.client.sender.queued_bytes(),
         }
     }
@@ -227,7 +231,8 @@ impl ClientConnection {
             let result = handle_admin_request(&node, request).await;
             responder
                 .respond(result.map(Response::Admin).map_err(Rejection::Failed))
-                .flush_unscheduled();
+                .sender
+                .flush();
         });
         Ok(())
     }
@@ -264,7 +269,7 @@ impl ClientConnection {
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));
         responder.is_timed = is_timed(&request);
         if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
-            responder.write_class = WriteClass::Background;
+            responder.set_deferrable();
         }
         let deadline = responder.decoded_at + Duration::from_millis(timeout_ms.into());
         self.data_requests.push(Event::DataRequest(responder, request, deadline));

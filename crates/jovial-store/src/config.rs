@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use jovial_link::WriteBudget;
 use jovial_proto::control::NodeAddress;
 use serde::Deserialize;
 
@@ -40,19 +39,13 @@ pub struct StoreConfig {
     pub rebuild_delay: Duration,
     /// The most small packets per second to all relays together, and from them. More lowers latency.
     pub relay_packet_rate: u32,
-    /// The threads that decode client requests. With 0 the data thread does that, and sends replies
-    /// and frames too, which is faster where a woken thread waits for a core. See
-    /// `journal/small-machines.md`.
+    /// The threads that decode client requests while the data thread is busy. With 0 the data thread
+    /// always does that, and sends replies and frames too, which is faster without a spare core.
     pub client_threads: usize,
 }
 
 pub(crate) fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// A node's socket writes per second. More cost CPU and lengthen the tail: see `journal/write-scheduling.md`.
-pub(crate) fn create_write_budget() -> WriteBudget {
-    WriteBudget::new((1500 * get_core_count()).clamp(4000, 24_000) as u32)
 }
 
 impl Default for StoreConfig {
@@ -83,7 +76,7 @@ impl StoreConfig {
         NodeAddress { address, zone: self.zone.clone() }
     }
 
-    /// Returns whether the data thread serves clients too.
+    /// Returns whether the data thread serves clients even while it is busy.
     pub(crate) fn is_data_thread_shared(&self) -> bool {
         self.client_threads == 0
     }

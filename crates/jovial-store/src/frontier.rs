@@ -1,15 +1,14 @@
-//! Runs the frontier publisher. On a thread of its own, fan-out never delays a commit.
+//! Runs the frontier publisher.
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use jovial_core::data::DataPlane;
 use jovial_core::frontier::{FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId, Monotonic};
-use jovial_link::{WriteBudget, WriteClass};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
@@ -22,6 +21,8 @@ use crate::member::Member;
 
 /// A connection gets no frames while more than this is queued for it.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
+/// A round of frames to this many takes about a millisecond.
+const MAX_INLINE_SUBSCRIBERS: usize = 48;
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum FrontierEvent {
@@ -37,7 +38,6 @@ pub enum FrontierEvent {
 
 pub struct FrontierDriver {
     publisher: Publisher,
-    budget: WriteBudget,
     counters: Arc<Counters>,
     limits: Arc<ClientLimits>,
     senders: FxHashMap<ConnectionId, FrameSender>,
@@ -45,29 +45,17 @@ pub struct FrontierDriver {
 }
 
 impl FrontierDriver {
-    pub fn new(budget: WriteBudget, counters: Arc<Counters>, limits: Arc<ClientLimits>) -> Self {
+    pub fn new(counters: Arc<Counters>, limits: Arc<ClientLimits>) -> Self {
         let (publisher, senders, congested) = Default::default();
-        Self { publisher, budget, counters, limits, senders, congested }
+        Self { publisher, counters, limits, senders, congested }
     }
 
-    /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
-    pub fn run_on_thread(mut self, member: &Member) -> ! {
-        let get_time_until = |time: Monotonic| time.saturating_sub(member.clock.read_monotonic());
-        loop {
-            let deadline = self.send_due_frames(member);
-            // A parked thread would be woken by every update that it cannot send yet.
-            if self.publisher.is_saturated() {
-                std::thread::sleep(get_time_until(deadline));
-            } else {
-                member.frontier_events.block_until_nonempty(Some(get_time_until(deadline)));
-            }
-        }
-    }
-
-    /// On the data thread, a commit's frames need no wake-up, and share a relay's packet with its reply.
-    pub async fn run_as_task(mut self, member: Arc<Member>) {
+    /// Runs until the process exits. Keeps `has_many_subscribers` set while a round would delay commits.
+    pub async fn run(mut self, member: Arc<Member>, has_many_subscribers: Arc<AtomicBool>) {
         loop {
             let deadline = member.clock.to_instant(self.send_due_frames(&member));
+            let is_above_limit = self.publisher.subscriber_count() > MAX_INLINE_SUBSCRIBERS;
+            has_many_subscribers.store(is_above_limit, Ordering::Relaxed);
             let arrival = poll_fn(|context| member.frontier_events.poll_nonempty(context));
             let _ = tokio::time::timeout_at(deadline.into(), arrival).await;
         }
@@ -80,13 +68,13 @@ impl FrontierDriver {
         events.into_iter().for_each(|event| self.handle_event(event));
         self.resume_drained_connections();
         let now = member.clock.read_monotonic();
-        let min_round_interval = self.budget.get_interval(now, WriteClass::Client);
+        let min_round_interval =
+            member.batching.get_policy().get_frame_interval(self.publisher.subscriber_count());
         let deadline = self.publisher.poll(now, min_round_interval, &mut frames);
         if let Some(demand) = self.publisher.take_demand() {
             member.planes.update(|plane: &mut DataPlane| plane.set_frontier_demand(demand));
         }
         for (caller, frame) in frames {
-            self.budget.record_write(now, WriteClass::Client);
             self.send_frame(caller, Response::Frontier(frame));
         }
         if self.congested.is_empty() {

@@ -12,10 +12,11 @@
 //! | `read`, `scan` | Reads that may need the disk |
 //!
 //! The thread that produces a message writes it to the socket, so a commit wakes few threads. The
-//! `control` thread shares nothing with data traffic except the log. With `client-threads = 0`, the
-//! default on two cores, `data` also does the work of `client`, `reply` and `frontier`.
+//! `control` thread shares nothing with data traffic except the log. `data` also does the work of
+//! `client`, `reply` and `frontier` until it is busy, and with `client-threads = 0` always.
 
 mod admin;
+mod batching;
 mod client;
 mod client_limits;
 mod clock;
@@ -33,11 +34,13 @@ mod log_writer;
 mod mailbox;
 mod member;
 mod node;
+mod offload;
 mod paced_stream;
 mod peers;
 mod plane;
 mod reachability;
 mod reads;
+mod request_queue;
 mod responder;
 mod snapshot;
 mod storage_queue;

@@ -7,7 +7,6 @@ use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::{DataPlane, PartitionStats};
 use jovial_core::gateway::TenantBytes;
 use jovial_storage::ScanPriority;
-use tokio::runtime::RuntimeMetrics;
 
 use crate::fitness::get_unfit_reason;
 use crate::member::Member;
@@ -15,9 +14,9 @@ use crate::member::Member;
 /// The partitions' sizes are measured in one report of this many.
 const SIZE_REPORT_PERIOD: u64 = 10;
 
-/// Runs until the process exits. `data_thread` has the metrics of the data plane's runtime.
-pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
-    let sample = || (Instant::now(), data_thread.worker_total_busy_duration(0));
+/// Runs until the process exits.
+pub async fn measure_load(member: Arc<Member>) {
+    let sample = || (Instant::now(), member.batching.get_busy_time());
     let mut previous = sample();
     let (mut stored_bytes, mut has_quotas) = (Vec::new(), false);
     for round in 0u64.. {

@@ -1,6 +1,7 @@
 //! A node that belongs to a cluster: its disk, its planes and the threads around them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -17,8 +18,8 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
+use crate::batching::Batching;
 use crate::clock::Clock;
-use crate::config::create_write_budget;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::fitness::monitor_fitness;
@@ -27,6 +28,7 @@ use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
 use crate::node::Node;
+use crate::offload::run_offloadable;
 use crate::plane::{PlaneDriver, PlaneMailboxes};
 use crate::reads::ReadPool;
 use crate::responder::{ClientHandle, flush_clients};
@@ -40,6 +42,7 @@ const REDIRECT_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Member {
     pub clock: Clock,
+    pub batching: Arc<Batching>,
     pub dialer: Arc<Dialer>,
     pub planes: PlaneMailboxes,
     pub engine: Arc<Engine>,
@@ -88,25 +91,20 @@ impl Member {
         let limits = AdmissionLimits { max_bytes, ..AdmissionLimits::default() };
         control.set_admission_limits(limits);
         data.set_admission_limits(limits);
-        // The control plane has a budget of its own, so that load cannot delay a lease.
-        let budgets = (create_write_budget(), node.write_budget.clone());
-        node.runtimes
-            .control
-            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone(), budgets.0)?.run(control));
-        node.runtimes
-            .data
-            .spawn(PlaneDriver::new(PlaneKind::Data, member.clone(), budgets.1)?.run(data));
+        let runtimes = &node.runtimes;
+        runtimes.control.spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
+        runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
 
-        let frontier = FrontierDriver::new(
-            node.write_budget.clone(),
-            node.counters.clone(),
-            node.client_limits.clone(),
-        );
-        if node.config.is_data_thread_shared() {
-            node.runtimes.data.spawn(frontier.run_as_task(member.clone()));
-        } else {
-            member.spawn_thread("frontier", move |member| frontier.run_on_thread(member))?;
-        }
+        let frontier = FrontierDriver::new(node.counters.clone(), node.client_limits.clone());
+        let (batching, has_many_subscribers) =
+            (node.batching.clone(), Arc::<AtomicBool>::default());
+        runtimes.data.spawn(run_offloadable(
+            frontier.run(member.clone(), has_many_subscribers.clone()),
+            runtimes.frontier.clone(),
+            move || {
+                has_many_subscribers.load(Ordering::Relaxed) || batching.get_policy().should_offload
+            },
+        ));
         if let Some(clients) = member.unflushed_clients.clone() {
             member.spawn_thread("reply", move |_| flush_clients(&clients))?;
         }
@@ -120,7 +118,7 @@ impl Member {
                 &counters,
             ));
         })?;
-        tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));
+        tokio::spawn(measure_load(member.clone()));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 
@@ -151,6 +149,7 @@ impl Member {
         let snapshots = SnapshotSender::new(dialer.clone(), planes.clone(), config.snapshot_rate.0);
         Ok(Self {
             clock: node.clock,
+            batching: node.batching.clone(),
             dialer,
             planes,
             engine,

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
-use jovial_link::WriteBudget;
+use jovial_core::PlaneKind;
 use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
 use jovial_proto::admin::NodeStatus;
 use jovial_types::{Error, ErrorKind};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use crate::batching::Batching;
 use crate::client_limits::ClientLimits;
 use crate::clock::Clock;
-use crate::config::create_write_budget;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
 use crate::join::{self, Initializer};
@@ -37,8 +37,7 @@ pub struct Node {
     pub instance_id: u64,
     pub clock: Clock,
     pub counters: Arc<Counters>,
-    /// For all data traffic: to peers, and replies and frames to clients.
-    pub write_budget: WriteBudget,
+    pub batching: Arc<Batching>,
     pub client_limits: Arc<ClientLimits>,
     pub client_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
@@ -74,14 +73,15 @@ pub struct Runtimes {
     pub data: Handle,
     /// Writes to relays at their pace.
     pub relay_writer: Handle,
+    pub frontier: Handle,
     pub clients: Vec<Handle>,
     /// Spreads client connections over `clients`.
     pub next_client_index: AtomicUsize,
 }
 
 impl Runtimes {
-    fn start(config: &StoreConfig) -> Result<Self> {
-        let data = start_runtime("data")?;
+    fn start(config: &StoreConfig, batching: &Arc<Batching>) -> Result<Self> {
+        let data = batching.start_runtime(PlaneKind::Data, "data")?;
         let select_runtime = |name| match config.is_data_thread_shared() {
             true => Ok(data.clone()),
             false => start_runtime(name),
@@ -89,8 +89,9 @@ impl Runtimes {
         Ok(Self {
             main: Handle::current(),
             next_client_index: AtomicUsize::new(0),
-            control: start_runtime("control")?,
+            control: batching.start_runtime(PlaneKind::Control, "control")?,
             relay_writer: select_runtime("relay-writer")?,
+            frontier: select_runtime("frontier")?,
             clients: (0..config.client_threads.max(1))
                 .map(|_| select_runtime("client"))
                 .collect::<Result<_, _>>()?,
@@ -133,8 +134,10 @@ pub async fn run_store(
     );
     let timestamp_marker =
         TimestampMarker::open(&config.marker_dir, &config.get_node_address().address)?;
+    let clock = Clock::start();
+    let batching = Arc::new(Batching::new(clock));
     let node = Arc::new(Node {
-        runtimes: Runtimes::start(&config)?,
+        runtimes: Runtimes::start(&config, &batching)?,
         planes: PlaneMailboxes::default(),
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,
@@ -142,9 +145,9 @@ pub async fn run_store(
         timestamp_marker: Arc::new(timestamp_marker),
         seed_client: AdminClient::new(security, address_map, SEED_TIMEOUT),
         instance_id: rand::random(),
-        clock: Clock::start(),
+        clock,
         counters: Arc::default(),
-        write_budget: create_write_budget(),
+        batching,
         client_limits,
         client_connection_count: AtomicU64::new(0),
         relayed_connection_count: AtomicU64::new(0),

@@ -112,7 +112,7 @@ impl PeerLinks {
             return self.start_dial(peer);
         };
         link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
-        let class = if is_deferrable { WriteClass::Deferrable } else { WriteClass::Peer };
+        let class = if is_deferrable { WriteClass::Deferrable } else { WriteClass::Urgent };
         match self.unscheduled.iter_mut().find(|(other, _)| *other == peer) {
             Some((_, previous)) if !is_deferrable => *previous = class,
             Some(_) => {}

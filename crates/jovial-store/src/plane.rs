@@ -14,7 +14,7 @@ use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
 use jovial_core::{Caller, ConnectionId, Input, Monotonic, Now, Output, Plane, PlaneKind};
-use jovial_link::{WriteBudget, WriteClass};
+use jovial_link::WriteClass;
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::{Rejection, Response};
@@ -28,6 +28,7 @@ use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::peers::{LinkEvent, PeerLinks};
 use crate::reads::Reader;
+use crate::request_queue::RequestQueue;
 use crate::responder::Responder;
 use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
 use crate::write_pressure::describe_pressure;
@@ -62,6 +63,7 @@ impl HostedPlane for DataPlane {
     }
 
     fn finish_batch(&self, member: &Member) {
+        member.batching.measure_load(member.clock.read_monotonic());
         if let Some((value, _)) = self.link().timeline().describe_replica() {
             let result = member.timestamp_marker.record_value(value);
             result.expect("the timestamp marker is allocated, so overwriting it succeeds");
@@ -84,6 +86,8 @@ pub enum Event {
 pub struct PlaneMailboxes {
     pub control: Mailbox<Event>,
     pub data: Mailbox<Event>,
+    /// What clients send to the data plane, which takes it through a [`RequestQueue`].
+    pub requests: Mailbox<Event>,
 }
 
 impl PlaneMailboxes {
@@ -130,7 +134,7 @@ pub struct PlaneDriver {
 }
 
 impl PlaneDriver {
-    pub fn new(kind: PlaneKind, member: Arc<Member>, budget: WriteBudget) -> std::io::Result<Self> {
+    pub fn new(kind: PlaneKind, member: Arc<Member>) -> std::io::Result<Self> {
         let reply_thread = member.unflushed_clients.clone().filter(|_| kind == PlaneKind::Data);
         Ok(Self {
             storage: StorageQueue::start(member.clone())?,
@@ -139,7 +143,7 @@ impl PlaneDriver {
             member,
             responders: FxHashMap::default(),
             last_request_id: 0,
-            writes: SocketWrites::new(budget, reply_thread),
+            writes: SocketWrites::new(reply_thread),
             log_commands: Vec::new(),
             frontier_events: Vec::new(),
         })
@@ -151,8 +155,13 @@ impl PlaneDriver {
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
         let io_poll = IoPoll::new().expect("the process has a file descriptor for each plane");
+        let requests = (self.kind == PlaneKind::Data).then(|| self.member.planes.requests.clone());
+        let mut requests = RequestQueue::new(requests.unwrap_or_default())
+            .expect("the process has a file descriptor for each plane");
         loop {
+            let policy = self.member.batching.get_policy();
             mailbox.take_all(&mut events);
+            requests.take_due(policy.request_interval, &mut events);
             let now = clock.read();
             plane.prepare_batch(&self.member);
             for event in events.drain(..) {
@@ -161,8 +170,11 @@ impl PlaneDriver {
             let deadline = plane.poll(now, &mut outputs);
             plane.finish_batch(&self.member);
             outputs.drain(..).for_each(|output| self.execute_output(now.monotonic, output));
-            let deadline = deadline.min(self.flush(now.monotonic));
+            let deadline = deadline.min(self.flush(now.monotonic, policy.should_offload));
 
+            if deadline <= now.monotonic {
+                self.member.batching.skip_pause(self.kind);
+            }
             if deadline <= now.monotonic || !mailbox.is_empty() {
                 io_poll.wait_for_poll().await;
                 continue;
@@ -173,9 +185,13 @@ impl PlaneDriver {
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            poll_fn(|context| match mailbox.poll_nonempty(context) {
-                Poll::Pending => timer.as_mut().poll(context),
-                ready => ready,
+            poll_fn(|context| {
+                if mailbox.poll_nonempty(context).is_ready()
+                    || requests.poll_due(context).is_ready()
+                {
+                    return Poll::Ready(());
+                }
+                timer.as_mut().poll(context)
             })
             .await;
         }
@@ -266,7 +282,7 @@ impl PlaneDriver {
         if let Ok(Response::Control(response)) = &mut result {
             self.member.gate.prepare_response(&responder.client.requester, response);
         }
-        let class = responder.write_class;
+        let class = responder.get_write_class();
         self.writes.add_client(now, responder.respond(result), class);
     }
 
@@ -278,12 +294,14 @@ impl PlaneDriver {
     }
 
     /// Starts with what other commits wait for. Returns the latest time for the next call.
-    fn flush(&mut self, now: Monotonic) -> Monotonic {
+    fn flush(&mut self, now: Monotonic, should_offload: bool) -> Monotonic {
         self.member.log_commands.extend(self.log_commands.drain(..));
         self.writes.write_peers(now, &mut self.peers);
         self.member.frontier_events.extend(self.frontier_events.drain(..));
-        self.storage.flush(|client| self.writes.add_client(now, client, WriteClass::Client));
+        self.storage.flush(should_offload, |client| {
+            self.writes.add_client(now, client, WriteClass::Urgent)
+        });
         self.writes.write_peers(now, &mut self.peers);
-        self.writes.write_clients()
+        self.writes.write_clients(should_offload)
     }
 }

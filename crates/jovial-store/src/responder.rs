@@ -5,14 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use jovial_core::gateway::{Permit, Requester};
-use jovial_link::{WriteBudget, WriteClass};
+use jovial_link::WriteClass;
 use jovial_net::FrameSender;
 use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::ErrorKind;
 
 use crate::client_limits::ClientLimits;
-use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 
@@ -25,20 +24,13 @@ pub struct ClientHandle {
     pub sender: FrameSender,
     pub counters: Arc<Counters>,
     pub limits: Arc<ClientLimits>,
-    pub clock: Clock,
-    pub write_budget: WriteBudget,
     /// The number of its `Responder`s.
     pub pending_request_count: AtomicUsize,
+    /// The number of those that answer a deferrable mutation.
+    pub deferrable_request_count: AtomicUsize,
 }
 
 impl ClientHandle {
-    /// Writes the queued responses from a thread that has no scheduler, and charges for that. Returns
-    /// the bytes still queued.
-    pub fn flush_unscheduled(&self) -> usize {
-        self.write_budget.record_write(self.clock.read_monotonic(), WriteClass::Immediate);
-        self.sender.flush()
-    }
-
     /// Queues a response until the next `sender.flush()`. Drops it if the connection is closed.
     pub fn enqueue_response(&self, frame: &ResponseFrame) {
         let counter = match &frame.result {
@@ -90,10 +82,10 @@ pub fn is_timed(request: &DataRequest) -> bool {
 pub struct Responder {
     pub client: Arc<ClientHandle>,
     pub is_timed: bool,
-    pub write_class: WriteClass,
     pub decoded_at: Instant,
     /// `decoded_at` plus the time that the request has waited for load.
     pub started_at: Instant,
+    is_deferrable: bool,
     request_id: u64,
     _permit: Option<Permit>,
 }
@@ -105,11 +97,27 @@ impl Responder {
         Self {
             client,
             is_timed: false,
-            write_class: WriteClass::Client,
+            is_deferrable: false,
             decoded_at: now,
             started_at: now,
             request_id,
             _permit: permit,
+        }
+    }
+
+    /// Marks the request as an empty append or a downgrade.
+    pub fn set_deferrable(&mut self) {
+        self.is_deferrable = true;
+        self.client.deferrable_request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// A client sends its deferrable requests to all partitions together, so their responses wait
+    /// for the last one.
+    pub fn get_write_class(&self) -> WriteClass {
+        match self.is_deferrable && self.client.deferrable_request_count.load(Ordering::Relaxed) > 1
+        {
+            true => WriteClass::Deferrable,
+            false => WriteClass::Urgent,
         }
     }
 
@@ -138,5 +146,8 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         self.client.pending_request_count.fetch_sub(1, Ordering::Relaxed);
+        self.client
+            .deferrable_request_count
+            .fetch_sub(self.is_deferrable.into(), Ordering::Relaxed);
     }
 }

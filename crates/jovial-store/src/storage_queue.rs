@@ -21,7 +21,10 @@ use crate::member::Member;
 use crate::reads::{self, Reader};
 use crate::responder::ClientHandle;
 
-const MAX_INLINE_TASK_COUNT: usize = 64;
+/// About a millisecond of work.
+const MAX_INLINE_TASK_COUNT: usize = 256;
+/// While the data thread is busy.
+const MAX_BUSY_INLINE_TASK_COUNT: usize = 64;
 
 pub enum StorageTask {
     Command(GroupId, StorageCommand),
@@ -101,12 +104,14 @@ impl StorageQueue {
     }
 
     /// Runs or submits the queued tasks. Passes the clients that need a flush to `handle_client`.
-    pub fn flush(&mut self, handle_client: impl FnMut(Arc<ClientHandle>)) {
+    pub fn flush(&mut self, should_offload: bool, handle_client: impl FnMut(Arc<ClientHandle>)) {
         if self.batch.is_empty() {
             return;
         }
         let is_idle = self.unfinished_count.load(Ordering::Acquire) == 0;
-        if is_idle && self.batch.len() <= MAX_INLINE_TASK_COUNT {
+        let max_count =
+            if should_offload { MAX_BUSY_INLINE_TASK_COUNT } else { MAX_INLINE_TASK_COUNT };
+        if is_idle && self.batch.len() <= max_count {
             let clients = self.batch.drain(..).filter_map(|task| task.run(&self.member));
             return clients.for_each(handle_client);
         }
@@ -127,7 +132,7 @@ fn run_batches(
         submitted.take_all(&mut batches);
         for batch in batches.drain(..) {
             for client in batch.into_iter().filter_map(|task| task.run(member)) {
-                client.flush_unscheduled();
+                client.sender.flush();
             }
             unfinished_count.fetch_sub(1, Ordering::Release);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jovial_core::{ConnectionId, Monotonic};
-use jovial_link::{LinkScheduler, WriteBudget, WriteClass};
+use jovial_link::{LinkScheduler, WriteClass};
 use jovial_types::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -13,8 +13,8 @@ use crate::responder::ClientHandle;
 
 /// A connection with this much queued gains nothing from waiting.
 const FULL_WRITE_BYTES: usize = 32 << 10;
-/// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
-/// and frees the data plane of a system call per client.
+/// While the data thread is busy, responses to more clients than this are written by the `reply`
+/// thread, which costs one wake-up and frees the data plane of a system call per client.
 const MAX_DIRECT_FLUSHES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,12 +32,12 @@ pub struct SocketWrites {
 }
 
 fn select_class(class: WriteClass, queued_bytes: usize) -> WriteClass {
-    if queued_bytes >= FULL_WRITE_BYTES { WriteClass::Immediate } else { class }
+    if queued_bytes >= FULL_WRITE_BYTES { WriteClass::Urgent } else { class }
 }
 
 impl SocketWrites {
-    pub fn new(budget: WriteBudget, reply_thread: Option<Mailbox<Arc<ClientHandle>>>) -> Self {
-        let scheduler = LinkScheduler::new(budget);
+    pub fn new(reply_thread: Option<Mailbox<Arc<ClientHandle>>>) -> Self {
+        let scheduler = LinkScheduler::default();
         Self { scheduler, clients: FxHashMap::default(), due_clients: Vec::new(), reply_thread }
     }
 
@@ -69,8 +69,9 @@ impl SocketWrites {
     }
 
     /// Writes the clients that `write_peers` has selected. Returns the latest time for its next call.
-    pub fn write_clients(&mut self) -> Monotonic {
-        match self.reply_thread.as_ref().filter(|_| self.due_clients.len() > MAX_DIRECT_FLUSHES) {
+    pub fn write_clients(&mut self, should_offload: bool) -> Monotonic {
+        let should_offload = should_offload && self.due_clients.len() > MAX_DIRECT_FLUSHES;
+        match self.reply_thread.as_ref().filter(|_| should_offload) {
             Some(mailbox) => mailbox.extend(self.due_clients.drain(..)),
             None => self.due_clients.drain(..).for_each(|client| _ = client.sender.flush()),
         }

@@ -6,7 +6,7 @@ mod relays;
 pub mod versions;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use jovial_core::{ConnectionId, PlaneKind};
 use jovial_net::{Channel, Connection, Incoming, PoolShare, Purpose, Role, Transport, Welcome};
@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use self::relays::RelayLinks;
 use crate::member::Member;
 use crate::node::Node;
+use crate::offload::run_offloadable;
 use crate::{client, peers, snapshot};
 
 /// A further channel is closed, and its client opens another.
@@ -106,7 +107,9 @@ async fn complete_handshake(
     let thread_index = link_thread_index
         .unwrap_or_else(|| runtimes.next_client_index.fetch_add(is_data.into(), Ordering::Relaxed));
     let client_runtime = runtimes.clients[thread_index % runtimes.clients.len()].clone();
+    let is_offloadable = purpose == Purpose::Client && link_thread_index.is_none();
     let runtime = match purpose {
+        _ if is_offloadable => &runtimes.data,
         Purpose::Client | Purpose::Relay { is_heartbeat: false } => &client_runtime,
         Purpose::Heartbeat
         | Purpose::Renewal
@@ -116,6 +119,7 @@ async fn complete_handshake(
         Purpose::Snapshot { .. } | Purpose::NodeAddresses => &runtimes.main,
     };
     let (node, listener) = (node.clone(), listener.clone());
+    let helper = client_runtime.clone();
     let serve = async move |connection: Connection| match (purpose, member) {
         (Purpose::ControlPeer { from, .. }, Some(member)) => {
             peers::serve_link(connection, PlaneKind::Control, from, false, member.planes.clone())
@@ -141,7 +145,16 @@ async fn complete_handshake(
             let id = ConnectionId(listener.last_connection_id.fetch_add(1, Ordering::Relaxed) + 1);
             let relayed_count = u64::from(connection.is_relayed());
             listener.node.relayed_connection_count.fetch_add(relayed_count, Ordering::Relaxed);
-            client::serve_client(node, connection, id, principal, purpose).await;
+            let (batching, has_large_requests) =
+                (node.batching.clone(), Arc::<AtomicBool>::default());
+            let is_bulk = has_large_requests.clone();
+            let should_offload = move || {
+                is_offloadable
+                    && (is_bulk.load(Ordering::Relaxed) || batching.get_policy().should_offload)
+            };
+            let task =
+                client::serve_client(node, connection, id, principal, purpose, has_large_requests);
+            run_offloadable(task, helper, should_offload).await;
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
         (_, None) => {}

@@ -45,9 +45,7 @@ pub enum Reader {
 impl Reader {
     pub fn deliver_page(self, result: Result<ReadPage>) {
         match self {
-            Self::Client(responder) => {
-                _ = responder.respond(convert_page(result)).flush_unscheduled()
-            }
+            Self::Client(responder) => _ = responder.respond(convert_page(result)).sender.flush(),
             Self::Plane { caller, mailboxes } => {
                 mailboxes.send_input(PlaneKind::Data, Input::Page { caller, result });
             }

@@ -180,11 +180,6 @@ impl Publisher {
         self.is_round_due |= !is_congested;
     }
 
-    /// Returns whether a round waits for its interval, so that no update makes a frame due sooner.
-    pub fn is_saturated(&self) -> bool {
-        self.is_round_due
-    }
-
     /// Adds the frames that are due to `frames`, unless the latest round was less than
     /// `min_round_interval` ago. Each must be delivered, or its connection closed. Returns the latest
     /// time for the next call.

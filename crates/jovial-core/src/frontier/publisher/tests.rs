@@ -194,7 +194,7 @@ fn merge_commits_into_one_frame_within_the_round_interval() {
         let now = Duration::from_millis(version - 10);
         assert_eq!(publisher.poll(now, interval, &mut frames), interval);
     }
-    assert!(publisher.is_saturated() && frames.is_empty());
+    assert!(publisher.is_round_due && frames.is_empty());
     publisher.poll(interval, interval, &mut frames);
     assert_eq!(frames.pop().unwrap().1.partitions[0].table_upper, Timestamp(15));
     assert_eq!(poll_frame(&mut publisher, 20), None);

@@ -1,0 +1,179 @@
+//! Decides how long a node waits in order to batch.
+//!
+//! A round of work has a fixed cost: a wake-up, a read and a write for each busy socket, and a sync.
+//! A thread that never waits spends all that it saves on more and smaller rounds. So a
+//! [`LoadMeter`] measures the data thread, and derives one [`BatchPolicy`] for the whole node from
+//! two shares of the time: that in which the thread ran, and that in which it waited for a CPU. The
+//! second shows other processes, a CPU quota and a busy hypervisor alike.
+
+use std::time::Duration;
+
+use crate::MAX_WRITE_DELAY;
+
+/// The interval between rounds of a thread that never waits for a CPU, and is always running.
+const BUSY_ROUND_INTERVAL: Duration = Duration::from_millis(1);
+/// The interval between rounds under full pressure. The slowest commits take about a dozen rounds.
+pub const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(4);
+/// A shorter sleep costs more than it saves.
+pub const MIN_PAUSE: Duration = Duration::from_micros(100);
+/// The rounds that a commit takes from its gateway to its followers' syncs and back.
+const ROUNDS_PER_COMMIT: u32 = 4;
+/// The pressure is full from this share of waiting, and this share of running. A thread that runs
+/// much less has nothing to save, however long it waits.
+const FULL_PRESSURE_SHARE: f64 = 0.15;
+/// Other threads take work from the data thread while it runs for a share above the range, and return
+/// it below the range.
+const OFFLOAD_CPU_SHARES: std::ops::Range<f64> = 0.4..0.8;
+/// The frames that one round's interval pays for.
+const FRAMES_PER_ROUND: u32 = 8;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+/// The time constant of the mean shares. It spans two periods of a CPU quota.
+const SMOOTHING_DURATION: Duration = Duration::from_millis(200);
+
+/// How long each kind of work may wait for more of its kind. The default waits for nothing.
+///
+/// Each interval counts from the previous batch, so work that follows a quiet time starts at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchPolicy {
+    /// Between the data thread's rounds. In each it reads its sockets, runs its plane, starts a sync
+    /// and writes its sockets.
+    pub round_interval: Duration,
+    /// Clients' requests start at multiples of this on the wall clock. It is a power of two of
+    /// milliseconds or zero, so the requests of all nodes share the entries, syncs and frames that follow.
+    pub request_interval: Duration,
+    /// Whether other threads serve the clients, which costs more CPU time and raises the peak.
+    pub should_offload: bool,
+}
+
+impl BatchPolicy {
+    /// Returns the interval between rounds of work that a commit waits for at most once.
+    pub fn get_background_interval(self) -> Duration {
+        2 * self.round_interval
+    }
+
+    /// Returns the least interval between rounds of frames to `subscriber_count` subscribers.
+    pub fn get_frame_interval(self, subscriber_count: usize) -> Duration {
+        let round_count = u32::try_from(subscriber_count).unwrap_or(u32::MAX) / FRAMES_PER_ROUND;
+        (self.round_interval * round_count.max(2)).min(MAX_WRITE_DELAY)
+    }
+}
+
+/// The totals of a thread since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTimes {
+    /// The time in which it ran.
+    pub cpu_time: Duration,
+    /// The time in which it had work, whether or not it ran.
+    pub busy_time: Duration,
+}
+
+/// Derives a [`BatchPolicy`] from samples of the data thread's times.
+#[derive(Debug, Default)]
+pub struct LoadMeter {
+    sampled_at: Duration,
+    times: ThreadTimes,
+    cpu_share: f64,
+    wait_share: f64,
+    policy: BatchPolicy,
+}
+
+impl LoadMeter {
+    /// Returns the policy that the latest sample gave.
+    pub fn policy(&self) -> BatchPolicy {
+        self.policy
+    }
+
+    /// Takes a sample with `read_times` if one is due.
+    pub fn poll(&mut self, now: Duration, read_times: impl FnOnce() -> ThreadTimes) {
+        let elapsed = now.saturating_sub(self.sampled_at);
+        if elapsed < SAMPLE_INTERVAL {
+            return;
+        }
+        let times = read_times();
+        let cpu_time = times.cpu_time.saturating_sub(self.times.cpu_time);
+        let wait_time = times.busy_time.saturating_sub(self.times.busy_time + cpu_time);
+        (self.sampled_at, self.times) = (now, times);
+        let weight = elapsed.div_duration_f64(SMOOTHING_DURATION).min(1.0);
+        for (share, time) in [(&mut self.cpu_share, cpu_time), (&mut self.wait_share, wait_time)] {
+            *share += weight * (time.div_duration_f64(elapsed).min(1.0) - *share);
+        }
+        self.policy = self.derive_policy();
+    }
+
+    fn derive_policy(&self) -> BatchPolicy {
+        let scale_share = |share: f64| (share / FULL_PRESSURE_SHARE).min(1.0).powi(2);
+        let pressure = scale_share(self.cpu_share) * scale_share(self.wait_share);
+        let pressure_interval = MAX_ROUND_INTERVAL.mul_f64(pressure);
+        let interval = pressure_interval.max(BUSY_ROUND_INTERVAL.mul_f64(self.cpu_share.powi(2)));
+        let request_interval_ms = (pressure_interval * ROUNDS_PER_COMMIT).as_millis();
+        let offload_share = match self.policy.should_offload {
+            true => OFFLOAD_CPU_SHARES.start,
+            false => OFFLOAD_CPU_SHARES.end,
+        };
+        BatchPolicy {
+            round_interval: if interval < MIN_PAUSE { Duration::ZERO } else { interval },
+            request_interval: (request_interval_ms.checked_ilog2())
+                .map_or(Duration::ZERO, |exponent| Duration::from_millis(1 << exponent)),
+            should_offload: self.cpu_share > offload_share,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `meter` for 2 s, in which its thread runs and waits for the given shares.
+    fn run_load(meter: &mut LoadMeter, cpu_share: f64, wait_share: f64) -> BatchPolicy {
+        let (started_at, start) = (meter.sampled_at, meter.times);
+        for elapsed in (1..=2000).map(Duration::from_millis) {
+            meter.poll(started_at + elapsed, || ThreadTimes {
+                cpu_time: start.cpu_time + elapsed.mul_f64(cpu_share),
+                busy_time: start.busy_time + elapsed.mul_f64(cpu_share + wait_share),
+            });
+        }
+        meter.policy()
+    }
+
+    #[test]
+    fn wait_for_nothing_under_light_load_even_on_a_busy_machine() {
+        for (cpu_share, wait_share) in [(0.0, 0.0), (0.25, 0.01), (0.02, 0.9)] {
+            let policy = run_load(&mut LoadMeter::default(), cpu_share, wait_share);
+            assert_eq!(policy, BatchPolicy::default(), "{cpu_share}, {wait_share}");
+            assert_eq!(policy.get_frame_interval(1000), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn batch_fully_under_pressure_and_stop_after_it() {
+        let mut meter = LoadMeter::default();
+        let policy = run_load(&mut meter, 0.2, 0.3);
+        assert_eq!(policy.round_interval, MAX_ROUND_INTERVAL);
+        assert_eq!(policy.request_interval, Duration::from_millis(16));
+        assert!(!policy.should_offload);
+        let frame_intervals = [1, 64, 10_000].map(|count| policy.get_frame_interval(count));
+        assert_eq!(frame_intervals, [8, 32, 50].map(Duration::from_millis));
+        assert_eq!(run_load(&mut meter, 0.2, 0.1).request_interval, Duration::from_millis(4));
+        assert_eq!(run_load(&mut meter, 0.01, 0.0), BatchPolicy::default());
+    }
+
+    #[test]
+    fn offload_from_high_load_until_low_load_and_never_delay_requests_on_a_free_cpu() {
+        let mut meter = LoadMeter::default();
+        for (cpu_share, expected) in [(0.6, false), (1.0, true), (0.6, true), (0.3, false)] {
+            let policy = run_load(&mut meter, cpu_share, 0.0);
+            assert_eq!(policy.should_offload, expected, "cpu_share={cpu_share}");
+            assert!(policy.round_interval <= BUSY_ROUND_INTERVAL);
+            assert_eq!(policy.request_interval, Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn ignore_a_pause_of_the_process() {
+        let mut meter = LoadMeter::default();
+        run_load(&mut meter, 0.2, 0.0);
+        let times = ThreadTimes { busy_time: Duration::from_secs(5), ..meter.times };
+        meter.poll(Duration::from_secs(6), || times);
+        assert_eq!(meter.policy(), BatchPolicy::default());
+    }
+}

@@ -1,0 +1,103 @@
+//! Runs the planes' threads in rounds, at the intervals of the node's [`BatchPolicy`].
+//!
+//! When such a thread's runtime has no runnable task, the thread sleeps until its next round before
+//! it polls the sockets again. What arrives meanwhile wakes nobody, and is handled together.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_core::{Monotonic, PlaneKind};
+use jovial_link::{BatchPolicy, LoadMeter, MIN_PAUSE, ThreadTimes};
+use nix::time::{ClockId, clock_gettime};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle};
+
+use crate::clock::Clock;
+
+/// How late a sleep ends on a free CPU: the kernel's timer slack, and the wake-up.
+const SLEEP_TOLERANCE: Duration = Duration::from_micros(150);
+
+/// The rounds of one thread.
+#[derive(Default)]
+struct Rounds {
+    /// `None` between rounds.
+    started_at: Option<Monotonic>,
+    /// The time in which the thread had work, before the current round.
+    busy_time: Duration,
+    should_skip_pause: bool,
+}
+
+pub struct Batching {
+    clock: Clock,
+    meter: Mutex<LoadMeter>,
+    control: Mutex<Rounds>,
+    data: Mutex<Rounds>,
+}
+
+impl Batching {
+    pub fn new(clock: Clock) -> Self {
+        let (meter, control, data) = Default::default();
+        Self { clock, meter, control, data }
+    }
+
+    pub fn get_policy(&self) -> BatchPolicy {
+        self.meter.lock().policy()
+    }
+
+    /// Updates the policy. Only the data thread calls it, once for each batch.
+    pub fn measure_load(&self, now: Monotonic) {
+        self.meter.lock().poll(now, || {
+            let cpu_time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
+            let cpu_time = cpu_time.expect("every thread has a CPU clock").into();
+            ThreadTimes { cpu_time, busy_time: self.get_busy_time() }
+        });
+    }
+
+    /// Returns the total time in which the data thread has had work.
+    pub fn get_busy_time(&self) -> Duration {
+        let rounds = self.data.lock();
+        let current = rounds.started_at.map(|started_at| self.clock.read_monotonic() - started_at);
+        rounds.busy_time + current.unwrap_or_default()
+    }
+
+    fn lock_rounds(&self, plane: PlaneKind) -> MutexGuard<'_, Rounds> {
+        match plane {
+            PlaneKind::Control => self.control.lock(),
+            PlaneKind::Data => self.data.lock(),
+        }
+    }
+
+    /// Makes the next round of `plane` start at once.
+    pub fn skip_pause(&self, plane: PlaneKind) {
+        self.lock_rounds(plane).should_skip_pause = true;
+    }
+
+    /// Starts the thread of `plane`, which runs until the process exits.
+    pub fn start_runtime(self: &Arc<Self>, plane: PlaneKind, name: &str) -> io::Result<Handle> {
+        let (parked, unparked) = (self.clone(), self.clone());
+        let mut builder = Builder::new_current_thread();
+        builder.on_thread_park(move || parked.finish_round(plane)).on_thread_unpark(move || {
+            unparked.lock_rounds(plane).started_at = Some(unparked.clock.read_monotonic());
+        });
+        jovial_net::start_runtime_with(name, &mut builder)
+    }
+
+    /// Accounts for the round that the calling thread has finished, and sleeps until its next one.
+    fn finish_round(&self, plane: PlaneKind) {
+        let interval = match plane {
+            PlaneKind::Control => self.get_policy().get_background_interval(),
+            PlaneKind::Data => self.get_policy().round_interval,
+        };
+        let mut rounds = self.lock_rounds(plane);
+        let now = self.clock.read_monotonic();
+        let started_at = rounds.started_at.take().unwrap_or(now);
+        rounds.busy_time += now - started_at;
+        let due_at = started_at + interval;
+        if !std::mem::take(&mut rounds.should_skip_pause) && due_at >= now + MIN_PAUSE {
+            MutexGuard::unlocked(&mut rounds, || std::thread::sleep(due_at - now));
+            rounds.busy_time +=
+                self.clock.read_monotonic().saturating_sub(due_at + SLEEP_TOLERANCE);
+        }
+    }
+}
