@@ -28,6 +28,7 @@ const FLUSH_THREAD_COUNT: usize = 2;
 const BALLAST_INTERVAL: Duration = Duration::from_secs(1);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A file system frees a file's blocks in one journal transaction, which a sync of the write-ahead
 /// log may have to wait for. So a large file is truncated in steps of this size, with pauses.
 pub(crate) const TRUNCATION_STEP_BYTES: u64 = 8 << 20;
@@ -161,7 +162,7 @@ fn run_scheduler(shared: &Arc<Shared>, stop: &StopSignal, queue: &Sender<Compact
         .tick(Instant::now())
         .into_iter()
         .all(|compaction| queue.send(compaction).is_ok())
-        && stop.sleep(TICK_INTERVAL)
+        && stop.sleep(if scheduler.is_idle() { IDLE_TICK_INTERVAL } else { TICK_INTERVAL })
     {}
 }
 

@@ -106,6 +106,14 @@ impl Scheduler {
         due.into_iter().filter_map(|due| due.review(shared, now, &mut usage, space)).collect()
     }
 
+    /// Returns whether no group has been written lately, and no write waits for the next tick.
+    pub fn is_idle(&self) -> bool {
+        let metrics = &self.shared.metrics;
+        self.groups.values().all(|history| history.last_write.elapsed() >= REVIEW_INTERVAL)
+            && !metrics.has_backlog.load(Relaxed)
+            && !metrics.is_disk_nearly_full()
+    }
+
     fn measure_usage(&mut self, now: Instant) -> Usage {
         let mut usage = Usage::default();
         for group in self.shared.list_groups() {

@@ -17,6 +17,7 @@ use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::catalog_sync::CatalogSync;
+use self::closing::get_idle_tick_time;
 pub use self::descriptions::DescriptionQuery;
 use self::export_backlog::ExportBacklogs;
 pub use self::moves::Exports;
@@ -162,11 +163,14 @@ impl Leader {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;
             self.submit_maintenance(context, partition, link);
         }
-        let tick_interval = if has_listens { LISTEN_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
-        let mut tick_at = self.proposals.last_proposed_at + tick_interval;
+        let get_tick_time = |proposed_at| match has_listens {
+            true => proposed_at + LISTEN_TICK_INTERVAL,
+            false => get_idle_tick_time(proposed_at, (context.now, context.current_timestamp)),
+        };
+        let mut tick_at = get_tick_time(self.proposals.last_proposed_at);
         if context.now >= tick_at {
             self.proposals.require_stamp(context.current_timestamp);
-            tick_at = context.now + tick_interval;
+            tick_at = get_tick_time(context.now);
         }
         let pull_at = match partition.is_suspended(self.term) {
             true => None,
