@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use jovial_check::history::{Call, Reply};
 use jovial_client::{Collection, FrontierWatch, LeaseState, Result, Timestamp};
+use jovial_proto::CollectionTimes;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use super::holds::HoldSet;
@@ -109,7 +110,9 @@ impl Owner<'_> {
         let (process, held) = (self.process, self.holds.list_sinces());
         let sets = process.client.list_holds(&[]).await?;
         let own_sets = sets.iter().filter(|set| set.lease == self.holds.get_lease_id());
-        for (id, stored) in own_sets.flat_map(|set| set.sinces.iter()) {
+        // The lease may still have the set of a cancelled first acquire, so the lowest hold counts.
+        let lowest = CollectionTimes::from_iter(own_sets.flat_map(|set| set.sinces.to_vec()));
+        for (id, stored) in lowest.iter() {
             if let Some((collection, since)) = held.iter().find(|(it, _)| it.id() == *id) {
                 assert!(
                     stored <= since,
