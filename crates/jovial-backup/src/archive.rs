@@ -99,7 +99,7 @@ pub(crate) struct UpdateRecord {
 impl Manifest {
     /// Forgets the output of each view above `timestamp`, so that its worker recomputes it. The
     /// restored inputs may have other updates there.
-    fn truncate_views(&mut self) {
+    pub fn truncate_views(&mut self) {
         let names: BTreeSet<_> = self.views.iter().map(|view| &view.name).collect();
         for record in self.collections.iter_mut().filter(|record| names.contains(&record.name)) {
             (record.later_updates, record.later_gaps) = Default::default();
@@ -115,6 +115,33 @@ impl Manifest {
 }
 
 impl CollectionRecord {
+    /// Returns the record of a collection that has no rows at `timestamp`.
+    pub fn new(
+        name: String,
+        kind: CollectionKind,
+        retention: Duration,
+        (metadata_version, metadata): (u64, Bytes),
+        timestamp: Timestamp,
+    ) -> Self {
+        Self {
+            name,
+            kind,
+            retention,
+            metadata_version,
+            metadata,
+            upper: timestamp.next(),
+            snapshot_timestamp: None,
+            is_in_gap: false,
+            contents: Contents::default(),
+            extent: Extent { part: 0, offset: 0, length: 0 },
+            later_updates: Vec::new(),
+            later_gaps: Vec::new(),
+            imports: BTreeMap::new(),
+            origin: None,
+            is_renamed: false,
+        }
+    }
+
     /// Returns the rows, as updates.
     pub fn get_snapshot(&self) -> UpdateRecord {
         let timestamp = self.snapshot_timestamp.unwrap_or(self.upper.previous());

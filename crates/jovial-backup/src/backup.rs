@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease,
-    QueryOptions, Quota, ReadTarget, ReadTime, Timestamp, split_collection_name,
+    Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
+    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Timestamp, record_stream_losses,
 };
 use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
-use crate::import::{ProgressTag, is_progress_table, read_import_progress, rebase_progress};
+use crate::import::{ProgressReader, is_progress_table, rebase_progress};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -29,7 +29,7 @@ pub(crate) fn read_wall_clock() -> Timestamp {
 
 /// Returns the median of the system clocks of the nodes, which is what the timeline follows.
 /// Returns this machine's if no node tells, as none does without an operator's credential.
-async fn read_store_wall_clock(client: &Client) -> Timestamp {
+pub(crate) async fn read_store_wall_clock(client: &Client) -> Timestamp {
     let local_clock = read_wall_clock();
     let statuses = client.get_node_statuses().await.unwrap_or_default().into_iter();
     let clocks = statuses.flat_map(|(_, status)| status).map(|status| status.wall_clock);
@@ -58,57 +58,35 @@ pub async fn create_backup(
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
 
     let (started_at, start_wall_clock) = (Instant::now(), read_store_wall_clock(client).await);
-    let (mut cut, views) = choose_cut_with_views(lease, tenant).await?;
+    let (cut, views) = choose_cut_with_views(lease, tenant).await?;
     let (wall_clock, cluster_id) =
         (start_wall_clock + started_at.elapsed(), Some(client.get_cluster_id()));
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
-    jovial_client::record_stream_losses(&mut cut.collections);
     let tables = cut.collections.iter().filter(|(it, _)| it.kind() == CollectionKind::Table);
     let origins = client.find_origins(Vec::from_iter(tables.map(|it| (&it.0, &it.1)))).await?;
     let origins = HashMap::<_, _>::from_iter(origins.into_iter().map(|it| (it.id, it)));
-    let mut imports = BTreeMap::new();
-    for entry in std::mem::take(&mut cut.collections) {
-        if !is_progress_table(&entry.0) {
-            cut.collections.push(entry);
-            continue;
-        }
-        let (progress, has_other_rows) =
-            read_import_progress(client, &entry.0, cut.timestamp).await?;
-        let is_only_progress =
-            !progress.is_empty() && !has_other_rows && entry.1.metadata_version == 0;
-        // A tenant's rows say nothing about another tenant's tables.
-        let tenant = split_collection_name(entry.0.name())?.0.to_owned();
-        imports.insert(tenant, (origins[&entry.0.id()], progress));
-        if is_only_progress {
-            cut.hold.downgrade(&entry.0, Timestamp::MAX);
-        } else {
-            cut.collections.push(entry);
-        }
-    }
+    // A progress table mostly has no rows to save, so it gets no part of its own.
+    let data_count = cut.collections.iter().filter(|(it, _)| !is_progress_table(it)).count();
     let next_index = AtomicUsize::new(0);
-    let parts = (0..CONCURRENCY.min(cut.collections.len())).map(async |part| {
+    let parts = (0..data_count.clamp(1, CONCURRENCY)).map(async |part| {
         let mut writer = PartWriter::create(directory, part).await?;
         let mut records = Vec::new();
         while let Some(entry) = cut.collections.get(next_index.fetch_add(1, Ordering::Relaxed)) {
             let record = copy_collection(client, &cut, entry, &mut writer).await;
-            let mut record = record.with_context(|| format!("cannot back up {}", entry.0))?;
-            record.origin = origins.get(&entry.0.id()).copied();
-            if let Some(origin) = record.origin
-                && let Some((progress_origin, progress)) =
-                    imports.get(split_collection_name(&record.name)?.0)
-                && let Some(progress) = progress.get(&origin.id)
-            {
-                record.imports =
-                    rebase_progress(progress, origin.get_separate_loss_end(progress_origin));
-            }
-            records.push(record);
+            let (record, progress) =
+                record.with_context(|| format!("cannot back up {}", entry.0))?;
+            records.push((
+                CollectionRecord { origin: origins.get(&entry.0.id()).copied(), ..record },
+                progress,
+            ));
             cut.hold.downgrade(&entry.0, Timestamp::MAX);
         }
         writer.finish().await.map(|()| records)
     });
-    let mut collections = futures::future::try_join_all(parts).await?.concat();
+    let records = futures::future::try_join_all(parts).await?.into_iter().flatten();
+    let mut collections = complete_records(records.collect());
     collections.sort_by(|left, right| left.name.cmp(&right.name));
 
     let timestamp = cut.timestamp;
@@ -118,14 +96,49 @@ pub async fn create_backup(
     Ok(backup)
 }
 
-async fn list_quotas(client: &Client, tenant: Option<&str>) -> Result<BTreeMap<String, Quota>> {
+/// Gives each table the progress of its imports, and each stream its losses. Omits a progress table
+/// that has nothing else. Each of `records` comes with the reader of its rows, if it is such a table.
+pub(crate) fn complete_records(
+    records: Vec<(CollectionRecord, Option<ProgressReader>)>,
+) -> Vec<CollectionRecord> {
+    let get_tenant = |record: &CollectionRecord| record.name.split('/').next().map(str::to_owned);
+    // A tenant's rows say nothing about another tenant's tables.
+    let (mut imports, mut kept) = (BTreeMap::new(), Vec::new());
+    for (record, reader) in records {
+        let progress = reader.map(ProgressReader::finish).unwrap_or_default();
+        let is_only_progress =
+            !progress.is_empty() && record.contents.row_count == 0 && record.metadata_version == 0;
+        if let Some(origin) = record.origin.filter(|_| !progress.is_empty()) {
+            imports.insert(get_tenant(&record), (origin, progress));
+        }
+        kept.extend((!is_only_progress).then_some(record));
+    }
+    for record in &mut kept {
+        if let Some(origin) = record.origin
+            && let Some((progress_origin, progress)) = imports.get(&get_tenant(record))
+            && let Some(progress) = progress.get(&origin.id)
+        {
+            record.imports =
+                rebase_progress(progress, origin.get_separate_loss_end(progress_origin));
+        }
+    }
+    let tables =
+        kept.iter_mut().filter_map(|it| Some((it.name.as_str(), it.origin?, &mut it.metadata)));
+    record_stream_losses(tables.collect());
+    kept
+}
+
+pub(crate) async fn list_quotas(
+    client: &Client,
+    tenant: Option<&str>,
+) -> jovial_client::Result<BTreeMap<String, Quota>> {
     let entries = client.list_tenants().await?.into_iter().map(|description| description.entry);
     let entries = entries.filter(|entry| tenant.is_none_or(|tenant| *entry.name == *tenant));
     let quotas: BTreeMap<_, _> =
         entries.map(|entry| (entry.name.to_string(), entry.quota)).collect();
     if let Some(tenant) = tenant.filter(|_| quotas.is_empty()) {
         let message = format!("tenant does not exist: name={tenant:?}");
-        return Err(Error::new(ErrorKind::NotFound, message).into());
+        return Err(Error::new(ErrorKind::NotFound, message));
     }
     Ok(quotas)
 }
@@ -148,97 +161,112 @@ async fn choose_cut_with_views(
         let entries = client.get_catalog_entries(&inputs.collect::<Vec<_>>()).await?;
         present.extend(entries.iter().flatten().filter(|it| !it.is_dropped).map(|it| it.id));
     }
+    Ok((cut, convert_views(views, &present)))
+}
+
+/// Marks each input of `views` that is not `present` as dropped.
+pub(crate) fn convert_views(
+    views: Vec<ViewDefinition>,
+    present: &HashSet<CollectionId>,
+) -> Vec<ViewRecord> {
     let convert_view = |ViewDefinition { output, cluster, plan, inputs, .. }| {
         let dropped_inputs =
             (0..inputs.len()).filter(|index| !present.contains(&inputs[*index].id)).collect();
         let inputs = inputs.into_iter().map(|input| input.name).collect();
         ViewRecord { name: output.name, cluster, plan, inputs, dropped_inputs }
     };
-    Ok((cut, views.into_iter().map(convert_view).collect()))
+    views.into_iter().map(convert_view).collect()
 }
 
-/// Returns the timestamp at which to read a source that is held at `since`, and the upper of the
-/// copy. The timestamp is the last readable one up to `timestamp`, or else the first after it.
-/// Returns `None` if there is none, or if the source is not ahead of the present and is in a gap
-/// both then and at its upper.
-fn choose_source_bounds(
-    description: &CollectionDescription,
-    since: Timestamp,
-    timestamp: Timestamp,
-) -> Option<(Timestamp, Timestamp)> {
-    let CollectionDescription { upper, closed, gaps, .. } = description;
-    let is_ahead = *upper > closed.next();
-    let target = timestamp.min(upper.previous());
-    let is_readable = |time: &Timestamp| {
-        (since..*upper).contains(time)
-            && gaps.iter().all(|(start, end)| !(start..end).contains(&time))
-    };
-    if !is_ahead && !is_readable(&target) && !is_readable(&upper.previous()) {
-        return None;
+/// What is known of a source from `since` on.
+pub(crate) struct SourceFrontiers<'a> {
+    pub since: Timestamp,
+    pub upper: Timestamp,
+    /// Its upper is ahead of the present, so a backup has its later updates too.
+    pub is_ahead: bool,
+    pub gaps: &'a [(Timestamp, Timestamp)],
+}
+
+impl SourceFrontiers<'_> {
+    /// Returns the last readable time up to `timestamp`, or else the first after it. Returns `None` if
+    /// there is none, or if the source is not ahead and is in a gap both then and at its upper.
+    fn choose_snapshot_timestamp(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        let Self { since, upper, is_ahead, gaps } = *self;
+        let target = timestamp.min(upper.previous());
+        let is_readable = |time: &Timestamp| {
+            (since..upper).contains(time)
+                && gaps.iter().all(|(start, end)| !(start..end).contains(&time))
+        };
+        if !is_ahead && !is_readable(&target) && !is_readable(&upper.previous()) {
+            return None;
+        }
+        let boundaries = gaps.iter().flat_map(|(start, end)| [start.previous(), *end]);
+        let candidates = boundaries.chain([target, since]).filter(is_readable);
+        candidates.min_by_key(|time| (*time > target, time.0.abs_diff(target.0)))
     }
-    let boundaries = gaps.iter().flat_map(|(start, end)| [start.previous(), *end]);
-    let candidates = boundaries.chain([target, since]).filter(is_readable);
-    let time = candidates.min_by_key(|time| (*time > target, time.0.abs_diff(target.0)))?;
-    Some((time, if is_ahead { *upper } else { time.next() }))
+
+    /// Sets the upper, the snapshot's timestamp and the gaps that `record` has in a backup at `timestamp`.
+    pub fn set_bounds(&self, record: &mut CollectionRecord, timestamp: Timestamp) {
+        let Some(time) = self.choose_snapshot_timestamp(timestamp) else {
+            // Its writer continues from the stored updates, so they are saved although no client can read them.
+            (record.upper, record.is_in_gap) = (self.upper, self.upper > Timestamp::MIN);
+            return;
+        };
+        record.upper = if self.is_ahead { self.upper } else { time.next() };
+        record.snapshot_timestamp = Some(time).filter(|time| time.next() < record.upper);
+        let gaps = self.gaps.iter().copied();
+        record.later_gaps =
+            gaps.filter(|(start, _)| time < *start && *start < record.upper).collect();
+    }
 }
 
+/// Returns the record of `entry`, with the reader of its rows if it is a progress table.
 async fn copy_collection(
     client: &Client,
     cut: &Cut,
     entry: &(Collection, CollectionDescription),
     writer: &mut PartWriter,
-) -> Result<CollectionRecord> {
+) -> Result<(CollectionRecord, Option<ProgressReader>)> {
     let (collection, description) = entry;
     let since = cut.hold.get_since(collection).context("the collection is not held")?;
-    let bounds = match collection.kind() {
-        CollectionKind::Table => Some((cut.timestamp, cut.timestamp.next())),
-        CollectionKind::Source => choose_source_bounds(description, since, cut.timestamp),
-    };
-    // Its writer continues from the stored updates, so they are saved although no client can read them.
-    let is_in_gap = bounds.is_none() && description.upper > Timestamp::MIN;
-    let bounds = bounds.or(is_in_gap.then(|| (description.upper.previous(), description.upper)));
-    let mut contents = Contents::default();
-    if let Some((timestamp, _)) = bounds {
+    let CollectionDescription { retention, metadata_version, upper, closed, .. } = *description;
+    let (name, metadata) = (collection.name().to_owned(), description.metadata.clone());
+    let mut record = CollectionRecord::new(
+        name,
+        collection.kind(),
+        retention,
+        (metadata_version, metadata),
+        cut.timestamp,
+    );
+    if collection.kind() == CollectionKind::Source {
+        let (is_ahead, gaps) = (upper > closed.next(), &description.gaps);
+        SourceFrontiers { since, upper, is_ahead, gaps }.set_bounds(&mut record, cut.timestamp);
+    }
+    let mut progress = is_progress_table(collection)
+        .then(|| ProgressReader::new(client.get_cluster_id(), collection.id()));
+    if record.upper > Timestamp::MIN {
+        let timestamp = record.get_snapshot().timestamp;
         let commit_timestamps = CommitTimestamps::read(client, entry, since, timestamp).await?;
-        let mut scan = scan_stored_rows(client, collection, timestamp, is_in_gap).await?;
+        let mut scan = scan_stored_rows(client, collection, timestamp, record.is_in_gap).await?;
         while let Some(chunk) = scan.next_chunk().await? {
-            let rows = match &commit_timestamps {
-                Some(timestamps) => timestamps.annotate_rows(&chunk.rows),
-                None if is_progress_table(collection) => {
-                    ProgressTag::new(client, collection).remove_tagged_rows(&chunk.rows)
+            let rows = match (&commit_timestamps, &mut progress) {
+                (Some(timestamps), _) => timestamps.annotate_rows(&chunk.rows),
+                (_, Some(reader)) => {
+                    chunk.rows.iter().filter(|row| !reader.add_row(*row)).collect()
                 }
-                None => chunk.rows,
+                _ => chunk.rows,
             };
-            contents.add_rows(&rows);
-            writer.write_chunk(&rows).await?;
+            if !rows.is_empty() {
+                record.contents.add_rows(&rows);
+                writer.write_chunk(&rows).await?;
+            }
         }
     }
-    let mut record = CollectionRecord {
-        name: collection.name().to_owned(),
-        kind: collection.kind(),
-        retention: description.retention,
-        metadata_version: description.metadata_version,
-        metadata: description.metadata.clone(),
-        upper: bounds.map_or(Timestamp::MIN, |(_, upper)| upper),
-        snapshot_timestamp: None,
-        is_in_gap,
-        contents,
-        extent: writer.finish_extent(),
-        later_updates: Vec::new(),
-        later_gaps: Vec::new(),
-        imports: BTreeMap::new(),
-        origin: None,
-        is_renamed: false,
-    };
-    if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)
-    {
-        record.snapshot_timestamp = Some(timestamp);
-        record.later_updates = copy_updates(client, entry, timestamp, upper, writer).await?;
-        let gaps = description.gaps.iter().copied();
-        record.later_gaps =
-            gaps.filter(|(start, _)| timestamp < *start && *start < upper).collect();
+    record.extent = writer.finish_extent();
+    if let Some(timestamp) = record.snapshot_timestamp {
+        record.later_updates = copy_updates(client, entry, timestamp, record.upper, writer).await?;
     }
-    Ok(record)
+    Ok((record, progress))
 }
 
 /// Writes the updates of `source` above `after` and below `upper`, also those in gaps.

@@ -23,6 +23,8 @@ use jovial_proto::control::CollectionEntry;
 use jovial_reconciler::SYSTEM_TENANT;
 use tokio::time::Instant;
 
+/// The table with the definitions of all views.
+pub(crate) const VIEWS_TABLE_NAME: &str = "system/views";
 /// How long attempts go on, unless the client's timeout is longer.
 const MIN_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -69,9 +71,28 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
 }
 
 /// Returns false for the system tables whose rows mean nothing in another cluster.
-fn is_backed_up(name: &str) -> bool {
+pub(crate) fn is_backed_up(name: &str) -> bool {
     !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
         if matches!(name, "views" | "idempotency" | "restores") || name.starts_with("assignments.") || name.starts_with("replicas."))
+}
+
+/// Adds those of `sinces` that still exist to `hold`, and returns them.
+pub(crate) async fn add_existing_holds(
+    hold: &ReadHold,
+    sinces: &[(Collection, Timestamp)],
+    mode: HoldMode,
+) -> Result<Vec<Collection>> {
+    // A batch is all or none, so one with a dropped collection is bisected.
+    let (mut batches, mut added) = (vec![sinces], Vec::new());
+    while let Some(batch) = batches.pop().filter(|batch| !batch.is_empty()) {
+        match hold.add(batch, mode).await {
+            Ok(()) => added.extend(batch.iter().map(|(collection, _)| collection.clone())),
+            Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+            Err(_) if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
+            Err(_) => {}
+        }
+    }
+    Ok(added)
 }
 
 impl CutBuilder<'_> {
@@ -151,16 +172,8 @@ impl CutBuilder<'_> {
         let ids = Vec::from_iter(ids);
         let found = self.lease.client().find_collections(&ids).await?.into_iter().flatten();
         let sinces: Vec<_> = found.map(|collection| (collection, Timestamp::MIN)).collect();
-        // A batch is all or none, so one with a dropped collection is bisected.
-        let mut batches = vec![&sinces[..]];
-        while let Some(batch) = batches.pop() {
-            match self.hold.add(batch, HoldMode::AtLeast).await {
-                Ok(()) => self.held.extend(batch.iter().map(|(it, _)| (it.id(), it.clone()))),
-                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                Err(_) if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
-                Err(_) => {}
-            }
-        }
+        let added = add_existing_holds(&self.hold, &sinces, HoldMode::AtLeast).await?;
+        self.held.extend(added.into_iter().map(|collection| (collection.id(), collection)));
         Ok(ids.iter().all(|id| self.held.contains_key(id)))
     }
 }

@@ -24,8 +24,11 @@ const SUPERSEDED_FIELD: &str = "is_superseded";
 const MAX_BATCH_KEYS: usize = 1000;
 
 pub(crate) fn is_idempotency_table(collection: &Collection) -> bool {
-    collection.kind() == CollectionKind::Table
-        && collection.name().split_once('/').is_some_and(|(_, name)| name == TABLE_NAME)
+    collection.kind() == CollectionKind::Table && has_idempotency_name(collection.name())
+}
+
+pub(crate) fn has_idempotency_name(name: &str) -> bool {
+    name.split_once('/').is_some_and(|(_, name)| name == TABLE_NAME)
 }
 
 /// The timestamp at which each row of a tenant's idempotency table was added.
@@ -77,7 +80,7 @@ impl CommitTimestamps {
     }
 }
 
-fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<u8>> {
+pub(crate) fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<u8>> {
     let mut record: Value = serde_json::from_slice(value).ok()?;
     let fields = record.get_mut("v1")?.as_object_mut()?;
     if !fields.get("is_committed")?.as_bool()? || fields.contains_key(TIMESTAMP_FIELD) {
@@ -120,6 +123,8 @@ pub(crate) async fn check_unsaved_keys(
             replaced_tenants.insert(split_collection_name(&record.name)?.0);
         }
     }
+    // The restore of one collection has no tenant, and marks the keys instead.
+    replaced_tenants.retain(|tenant| backup.manifest.tenants.contains_key(*tenant));
     let unsaved = visible.values().filter(|it| !saved_names.contains(it.name()));
     let (key_tables, others): (Vec<_>, Vec<_>) = unsaved.partition(|it| is_idempotency_table(it));
     for collection in others {

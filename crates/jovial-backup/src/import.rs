@@ -19,7 +19,7 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 use crate::archive::{Backup, CollectionRecord};
-use crate::checksum::{Contents, scan_stored_rows};
+use crate::checksum::Contents;
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
 
@@ -166,8 +166,11 @@ fn decode_row_count(value: &[u8]) -> jovial_client::Result<u64> {
 }
 
 pub(crate) fn is_progress_table(collection: &Collection) -> bool {
-    collection.kind() == CollectionKind::Table
-        && collection.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
+    collection.kind() == CollectionKind::Table && has_progress_name(collection.name())
+}
+
+pub(crate) fn has_progress_name(name: &str) -> bool {
+    name.split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
 }
 
 /// Distinguishes the rows that imports and restores write to one progress table from all others,
@@ -176,7 +179,11 @@ pub(crate) struct ProgressTag(String);
 
 impl ProgressTag {
     pub fn new(client: &Client, progress_table: &Collection) -> Self {
-        let digest = Sha256::digest(format!("{}/{}", client.get_cluster_id(), progress_table.id()));
+        Self::from_ids(client.get_cluster_id(), progress_table.id())
+    }
+
+    fn from_ids(cluster_id: u64, progress_table: CollectionId) -> Self {
+        let digest = Sha256::digest(format!("{cluster_id}/{progress_table}"));
         Self(format!("@{}", &format!("{digest:x}")[..16]))
     }
 
@@ -229,38 +236,44 @@ fn parse_canonical_decimal(text: &str) -> Option<u64> {
     text.parse().ok().filter(|number: &u64| number.to_string() == text)
 }
 
-/// Returns, for each table, the number of rows that each of its imports had added at `timestamp`,
-/// and whether `progress_table` had untagged rows.
-pub(crate) async fn read_import_progress(
-    client: &Client,
-    progress_table: &Collection,
-    timestamp: Timestamp,
-) -> Result<(BTreeMap<CollectionId, BTreeMap<String, u64>>, bool)> {
-    let tag = ProgressTag::new(client, progress_table);
-    let marker_key = tag.build_marker_key();
-    let (mut entries, mut has_marker, mut has_untagged_rows) = (Vec::new(), false, false);
-    let mut scan = scan_stored_rows(client, progress_table, timestamp, false).await?;
-    while let Some(chunk) = scan.next_chunk().await? {
-        for row in chunk.rows.iter() {
-            if row.key == marker_key.as_bytes() {
-                has_marker = true;
-                continue;
-            }
-            let tagged = decode_progress_row(row, &tag.0);
-            has_untagged_rows |= tagged.is_none();
-            if let Some((table, import_id, row_count)) = tagged.or(decode_progress_row(row, "")) {
-                entries.push((tagged.is_some(), table, import_id.to_owned(), row_count));
+/// Collects the progress of imports from the rows of one progress table.
+pub(crate) struct ProgressReader {
+    tag: ProgressTag,
+    /// Whether the row is tagged, its table, the id of its import, and the number of added rows.
+    entries: Vec<(bool, CollectionId, String, u64)>,
+    has_marker: bool,
+}
+
+impl ProgressReader {
+    pub fn new(cluster_id: u64, progress_table: CollectionId) -> Self {
+        let tag = ProgressTag::from_ids(cluster_id, progress_table);
+        Self { tag, entries: Vec::new(), has_marker: false }
+    }
+
+    /// Returns whether `row` is tagged progress or the marker, which a backup does not save as data.
+    pub fn add_row(&mut self, row: Row<'_>) -> bool {
+        if row.key == self.tag.build_marker_key().as_bytes() {
+            self.has_marker = true;
+            return true;
+        }
+        let tagged = decode_progress_row(row, &self.tag.0);
+        if let Some((table, import_id, row_count)) = tagged.or(decode_progress_row(row, "")) {
+            self.entries.push((tagged.is_some(), table, import_id.to_owned(), row_count));
+        }
+        tagged.is_some()
+    }
+
+    /// Returns, for each table, the number of rows that each of its imports has added.
+    pub fn finish(self) -> BTreeMap<CollectionId, BTreeMap<String, u64>> {
+        let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (is_tagged, table, import_id, row_count) in self.entries {
+            if is_tagged || !self.has_marker {
+                let saved_count = imports.entry(table).or_default().entry(import_id).or_default();
+                *saved_count = row_count.max(*saved_count);
             }
         }
+        imports
     }
-    let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (is_tagged, table, import_id, row_count) in entries {
-        if is_tagged || !has_marker {
-            let saved_count = imports.entry(table).or_default().entry(import_id).or_default();
-            *saved_count = row_count.max(*saved_count);
-        }
-    }
-    Ok((imports, has_untagged_rows))
 }
 
 /// Splits a label, or an import's id, from the end of the loss that preceded the import.
@@ -389,7 +402,7 @@ pub(crate) async fn retract_obsolete_progress(
     Ok(())
 }
 
-/// Records `imports`, from [`read_import_progress`], for `table`. If it `is_visible`, an import
+/// Records `imports`, from a [`ProgressReader`], for `table`. If it `is_visible`, an import
 /// may have advanced since the backup, so its progress is never lowered. `progress_tables` are
 /// those that the restore has loaded itself.
 pub(crate) async fn restore_import_progress(

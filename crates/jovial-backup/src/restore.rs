@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
     Leadership, Lease, LeaseId, Quota, TableOrigin, Timestamp, remove_restored_tables,
-    set_restored_tables, validate_name,
+    set_restored_tables, split_collection_name, validate_name,
 };
 use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{
@@ -59,7 +59,7 @@ pub fn create_floors(timestamp: Timestamp) -> Floors {
 }
 
 /// `timestamp` and `wall_clock` are those of the backup.
-fn estimate_floor(
+pub(crate) fn estimate_floor(
     timestamp: Timestamp,
     wall_clock: Timestamp,
     now: Timestamp,
@@ -113,6 +113,22 @@ impl Backup {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Narrows what a restore covers to the collection `name`, under the name `new_name`. A view
+    /// with another name becomes a source that has its saved output.
+    pub fn select_collection(&mut self, name: &str, new_name: &str) -> Result<()> {
+        split_collection_name(new_name)?;
+        let Manifest { tenants, collections, views, timestamp, .. } = &mut self.manifest;
+        collections.retain(|record| record.name == name);
+        let record = collections.first_mut().ok_or_else(|| {
+            let message = format!("the backup has no collection {name:?}: timestamp={timestamp}");
+            Error::new(ErrorKind::NotFound, message)
+        })?;
+        (record.name, record.is_renamed) = (new_name.to_owned(), new_name != name);
+        views.retain(|view| view.name == name && new_name == name);
+        tenants.clear();
         Ok(())
     }
 }
@@ -257,9 +273,7 @@ impl<'a> Restore<'a> {
             let message = format!(
                 "collection {collection} exists and differs from the backup in {difference}, so \
                  nothing was restored. To keep it, restore its tenant with `--tenant TENANT \
-                 --as TEMPORARY`. To copy some of those collections to TENANT, drop the others \
-                 from TEMPORARY except `_imports`, back TEMPORARY up, and restore that backup with \
-                 `--tenant TEMPORARY --as TENANT`"
+                 --as TEMPORARY`, or single collections with `--collection TENANT/NAME [--as TENANT/NEW]`"
             );
             Err(Error::new(ErrorKind::AlreadyExists, message).into())
         };

@@ -136,6 +136,11 @@ fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
     serde_json::from_slice(value).map_err(reject)
 }
 
+/// Decodes rows of the table `system/views`.
+pub fn decode_definitions<'a>(rows: impl IntoIterator<Item = Row<'a>>) -> Vec<ViewDefinition> {
+    decode_records(rows)
+}
+
 /// Decodes the rows of a system table. Logs and skips those that it cannot decode, so that one of
 /// them does not stop the other views.
 pub(crate) fn decode_records<'a, T: DeserializeOwned>(

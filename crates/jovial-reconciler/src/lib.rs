@@ -32,7 +32,9 @@ pub use catalog::{
     list_assignments, list_views, repair_views,
 };
 pub use controller::run_controller;
-pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
+pub use definition::{
+    Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition, decode_definitions,
+};
 pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;

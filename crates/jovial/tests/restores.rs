@@ -123,6 +123,7 @@ fn refuse_to_replace_all_tables_of_a_tenant_beside_the_key_of_a_later_commit() {
     commit_record("committed", true);
     let message = restore_orders().expect_error("already_exists");
     assert!(message.contains("collection drop acme/_idempotency"), "{message}");
+    cluster.run(&["restore", &backup, "--collection", "acme/orders"]);
     // The keys may protect the commits of a table that stays.
     cluster.run(&["collection", "create", "acme/items"]);
     restore_orders().expect_success();

@@ -1,16 +1,20 @@
 //! Commands that copy data: `backup`, `restore`, `import`, `export` and `checksum`.
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jovial_backup::{
-    Backup, BackupSummary, compute_collection_checksum, compute_file_checksum, create_backup,
-    export_collection, import_file, restore_backup,
+    Backup, BackupLocation, BackupSummary, ContinuousBackup, ContinuousOptions, Scope,
+    compute_collection_checksum, compute_file_checksum, create_backup, export_collection,
+    import_file, restore_backup, run_continuous_backup,
 };
-use jovial_client::{Client, Lease, ReadTime, Timestamp};
+use jovial_client::{Client, Error, ErrorKind, Lease, ReadTime, Timestamp};
+use jovial_services::CancellationToken;
 use serde_json::json;
+use tempfile::TempDir;
 
 use super::client::{
     apply_history_version, build_lease_options, parse_timestamp, resolve_collections_at,
@@ -18,14 +22,14 @@ use super::client::{
 };
 use crate::options::GlobalOptions;
 use crate::output::{Output, escape_control_characters};
-use crate::runtime::block_on;
+use crate::runtime::{block_on, catch_server_signals};
 
 /// Short, because the next restore waits until this one's lease has ended.
 const RESTORE_LEASE_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
-    /// Write the store or one tenant, at one timestamp, to a directory
+    /// Write the store or one tenant to a directory or to S3, at one timestamp or continuously
     Backup(BackupArguments),
     /// Check a backup, write it to the store and check the result. Repeat it to resume
     Restore(RestoreArguments),
@@ -39,22 +43,37 @@ pub enum Command {
 
 #[derive(Debug, Args)]
 pub struct BackupArguments {
-    /// An empty or missing directory
+    /// An empty or missing directory, s3://BUCKET/PREFIX, or a continuous backup to resume
     directory: PathBuf,
     /// Only this tenant
     #[arg(long)]
     tenant: Option<String>,
+    /// Keep adding updates until stopped, and print each upper as it becomes durable
+    #[arg(long)]
+    continuous: bool,
+    /// Delete what is not needed to restore this far back [default: keep everything]
+    #[arg(long, value_name = "DURATION", requires = "continuous")]
+    retention: Option<humantime::Duration>,
+    /// How long the store keeps its history while the backup is down or stalled [default: 10m]
+    #[arg(long, value_name = "DURATION", requires = "continuous")]
+    max_hold: Option<humantime::Duration>,
 }
 
 #[derive(Debug, Args)]
 pub struct RestoreArguments {
-    /// The backup
+    /// The backup: a directory, or s3://BUCKET/PREFIX
     directory: PathBuf,
+    /// Restore this timestamp of a continuous backup [default: the latest]
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+    at: Option<Timestamp>,
     /// Only this tenant
-    #[arg(long)]
+    #[arg(long, group = "scope")]
     tenant: Option<String>,
-    /// Restore the tenant under this name
-    #[arg(long = "as", value_name = "TENANT", requires = "tenant")]
+    /// Only this collection
+    #[arg(long, value_name = "TENANT/NAME", group = "scope")]
+    collection: Option<String>,
+    /// Restore the tenant under this name, or the collection as this TENANT/NAME
+    #[arg(long = "as", value_name = "NEW", requires = "scope")]
     new_name: Option<String>,
     /// Only check the backup's files, without a store
     #[arg(long)]
@@ -150,9 +169,37 @@ fn print_summary(output: Output, verb: &str, backup: &Backup) -> Result<()> {
 
 impl BackupArguments {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
+        if self.continuous || BackupLocation::is_url(&self.directory) {
+            return self.write_segments(client, output).await;
+        }
         let lease = client.open_lease(build_lease_options("backup")).await?;
         let backup = create_backup(&lease, &self.directory, self.tenant.as_deref()).await?;
         print_summary(output, "backed up", &backup)
+    }
+
+    async fn write_segments(self, client: &Client, output: Output) -> Result<()> {
+        let location = BackupLocation::create(&self.directory).await?;
+        let defaults = ContinuousOptions::default();
+        let options = ContinuousOptions {
+            tenant: self.tenant,
+            retention: self.retention.map(Into::into),
+            max_hold: self.max_hold.map_or(defaults.max_hold, Into::into),
+            is_single: !self.continuous,
+            ..defaults
+        };
+        let shutdown = CancellationToken::new();
+        if self.continuous {
+            let (signal, guard) = (catch_server_signals()?, shutdown.clone().drop_guard());
+            tokio::spawn(async move {
+                signal.await;
+                drop(guard);
+            });
+        }
+        let print_upper = |upper: Timestamp| {
+            output.print(&json!({"upper": upper}), format_args!("backed up below {upper}"))?;
+            Ok(ControlFlow::Continue(()))
+        };
+        run_continuous_backup(client, &location, &options, &shutdown, print_upper).await
     }
 }
 
@@ -163,13 +210,41 @@ async fn open_restore_lease(client: &Client) -> Result<Lease> {
 }
 
 impl RestoreArguments {
+    /// Also returns the temporary directory of a backup that is extracted from a continuous one.
+    async fn open_backup(&self, scope: Scope<'_>) -> Result<(Backup, Option<TempDir>)> {
+        if let Some(continuous) = ContinuousBackup::find(&self.directory).await? {
+            let directory = TempDir::with_prefix("jovial-restore-");
+            let directory = directory.context("cannot create a directory under TMPDIR")?;
+            let backup = continuous.extract_backup(self.at, scope, directory.path()).await?;
+            return Ok((backup, Some(directory)));
+        }
+        let backup = Backup::open(&self.directory).await?;
+        let timestamp = backup.summarize().timestamp;
+        if let Some(at) = self.at.filter(|at| *at != timestamp) {
+            let kind = if at < timestamp { ErrorKind::Compacted } else { ErrorKind::Invalid };
+            let message = format!(
+                "the backup is not continuous, and has one timestamp: timestamp={at}, backup_timestamp={timestamp}"
+            );
+            return Err(Error::new(kind, message).into());
+        }
+        Ok((backup, None))
+    }
+
     fn run(self, options: &GlobalOptions) -> Result<()> {
-        let backup = block_on(async {
-            let mut backup = Backup::open(&self.directory).await?;
-            if let Some(tenant) = &self.tenant {
-                backup.select_tenant(tenant, self.new_name.as_ref().unwrap_or(tenant))?;
+        let scope = self.tenant.as_deref().map(Scope::Tenant);
+        let scope =
+            scope.or(self.collection.as_deref().map(Scope::Collection)).unwrap_or(Scope::Store);
+        let (backup, _directory) = block_on(async {
+            let (mut backup, directory) = self.open_backup(scope).await?;
+            let new_name = self.new_name.as_deref();
+            match scope {
+                Scope::Store => {}
+                Scope::Tenant(name) => backup.select_tenant(name, new_name.unwrap_or(name))?,
+                Scope::Collection(name) => {
+                    backup.select_collection(name, new_name.unwrap_or(name))?
+                }
             }
-            backup.verify_rows().await.map(|()| backup)
+            backup.verify_rows().await.map(|()| (backup, directory))
         })?;
         if self.verify_only {
             return print_summary(options.output(), "verified", &backup);

@@ -144,6 +144,24 @@ async fn refuse_only_new_rows_on_full_disks_and_resume_unaided() {
     store.assert_keys(&tables[..1], &[2]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn start_a_continuous_backup_on_full_disks() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    commit_key(&open_lease(&store.client, "writer").await, &tables, 1).await.unwrap();
+    store.set_fault_on_all(Fault::IsDiskFull, 1);
+    let is_refusing = |index| store.cluster.get_node_status(index).unwrap().write_refusal.is_some();
+    wait_until("the refusal of writes", async || (0..3).all(is_refusing)).await;
+
+    let directory = tempfile::tempdir().unwrap();
+    let location = directory.path().to_str().unwrap();
+    let backup = store.cluster.spawn(&["backup", location, "--continuous"]);
+    for _ in 0..3 {
+        assert!(backup.read_line()["upper"].is_u64());
+    }
+    assert_eq!(store.cluster.run(&["restore", location, "--verify-only"])[0]["row_count"], 2);
+}
+
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =

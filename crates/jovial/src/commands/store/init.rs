@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use jovial_backup::{Backup, compute_floors, create_floors};
+use jovial_backup::{Backup, ContinuousBackup, compute_floors, create_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
 use jovial_console::check_service_readiness;
 use jovial_types::{Error, ErrorKind, Timestamp};
@@ -38,11 +38,14 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
         return Err(Error::invalid(message).into());
     }
     let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
-    let backup = arguments.from_backup.as_ref().map(|it| runtime::block_on(Backup::open(it)));
-    let backup = backup.transpose()?;
     let min_timestamp = arguments.min_timestamp.map(Timestamp);
-    let floors = match backup {
-        Some(backup) => compute_floors(&backup, min_timestamp)?,
+    let floors = match &arguments.from_backup {
+        Some(location) => runtime::block_on(async {
+            match ContinuousBackup::find(location).await? {
+                Some(backup) => backup.compute_floors(min_timestamp),
+                None => compute_floors(&Backup::open(location).await?, min_timestamp),
+            }
+        })?,
         None => min_timestamp.map(create_floors).unwrap_or_default(),
     };
     let cluster_id = runtime::block_on(async {

@@ -1,0 +1,19 @@
+//! Continuous backup, from which any covered timestamp can be restored.
+//!
+//! About once a second the backup writes a segment of [`crate::capture`]. Now and then it also writes a
+//! *base* with all contents, beside the segments, so that a restore does not replay the whole history.
+//! A manifest is created only if its index is free, so of two writers one fails. See `format` for the
+//! objects.
+
+mod format;
+mod location;
+mod parts;
+mod replay;
+mod selection;
+mod sorter;
+mod writer;
+
+pub use self::location::BackupLocation;
+pub use self::replay::{ContinuousBackup, Coverage};
+pub use self::selection::Scope;
+pub use self::writer::{ContinuousOptions, run_continuous_backup};

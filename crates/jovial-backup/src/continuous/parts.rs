@@ -1,0 +1,71 @@
+//! Writes and reads the objects that have the rows.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use futures::{Stream, StreamExt, TryStreamExt};
+use sha2::{Digest, Sha256};
+
+use super::format::{Part, compress_object};
+use super::location::{BackupLocation, PARTS};
+use crate::capture::{Chunk, State};
+
+/// The size at which a part ends, before compression.
+const PART_BYTES: usize = 4 << 20;
+const CONCURRENT_UPLOAD_COUNT: usize = 4;
+
+/// Writes `chunks` as the parts of the manifest of `state`. `writer` tells them from those of every
+/// other attempt at that manifest.
+pub(super) fn write_parts(
+    location: &BackupLocation,
+    state: &State,
+    chunks: impl Stream<Item = Result<Chunk>> + Unpin,
+    writer: &str,
+) -> impl Stream<Item = Result<Part>> {
+    let contents = futures::stream::try_unfold(chunks.fuse(), async |mut chunks| {
+        let (mut contents, mut tenants) = (Vec::new(), BTreeSet::new());
+        while contents.len() < PART_BYTES
+            && let Some(chunk) = chunks.try_next().await?
+        {
+            tenants.insert(state.collections[&chunk.collection].get_tenant());
+            postcard::to_io(&chunk, &mut contents)?;
+        }
+        anyhow::Ok((!contents.is_empty()).then_some(((contents, tenants), chunks)))
+    });
+    let uploads = contents.enumerate().map(move |(number, result)| async move {
+        let (contents, tenants) = result?;
+        let encode = move || compress_object(&contents).map(|it| (Sha256::digest(&it), it));
+        let (digest, object) = tokio::task::spawn_blocking(encode).await??;
+        let part = Part {
+            name: format!("{PARTS}/{:012}-{writer}-{number}", state.index),
+            sha256: format!("{digest:x}"),
+            byte_count: object.len() as u64,
+            tenants: tenants.into_iter().map(str::to_owned).collect(),
+        };
+        location.write_object(&part.name.as_str().into(), object).await?;
+        Ok(part)
+    });
+    uploads.buffered(CONCURRENT_UPLOAD_COUNT)
+}
+
+pub(super) async fn read_part(location: &BackupLocation, part: &Part) -> Result<Vec<Chunk>> {
+    let object = location.read_object(&part.name.as_str().into()).await?;
+    let expected_sha256 = part.sha256.clone();
+    let decode = move || {
+        ensure!(
+            format!("{:x}", Sha256::digest(&object)) == expected_sha256,
+            "it fails its checksum"
+        );
+        let (contents, mut chunks) = (zstd::decode_all(&object[..])?, Vec::new());
+        let mut remaining = &contents[..];
+        while !remaining.is_empty() {
+            let chunk: Chunk;
+            (chunk, remaining) = postcard::take_from_bytes(remaining)?;
+            chunk.rows.validate()?;
+            chunks.push(chunk);
+        }
+        Ok(chunks)
+    };
+    let chunks = tokio::task::spawn_blocking(decode).await?;
+    chunks.with_context(|| format!("{location}/{} is damaged", part.name))
+}

@@ -1,0 +1,218 @@
+//! Builds the records and the rows of an ordinary backup from the chunks of a continuous one.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::Result;
+use jovial_client::{CollectionId, CollectionKind, Row, RowsBuilder, Timestamp};
+use jovial_reconciler::decode_definitions;
+
+use super::sorter::{Entry, Sorter};
+use crate::archive::{CollectionRecord, Manifest, PartWriter, UpdateRecord};
+use crate::backup::{SourceFrontiers, complete_records, convert_views};
+use crate::capture::{Chunk, CollectionState, State};
+use crate::checksum::Contents;
+use crate::cut::VIEWS_TABLE_NAME;
+use crate::idempotency::{annotate_record, has_idempotency_name};
+use crate::import::{ProgressReader, has_progress_name};
+use crate::load::BATCH_BYTES;
+
+/// What a restore needs of a backup.
+#[derive(Clone, Copy, Debug)]
+pub enum Scope<'a> {
+    /// Every tenant.
+    Store,
+    /// The tenant of this name.
+    Tenant(&'a str),
+    /// The collection `TENANT/NAME`.
+    Collection(&'a str),
+}
+
+impl Scope<'_> {
+    pub(super) fn get_tenant(&self) -> Option<&str> {
+        match self {
+            Self::Store => None,
+            Self::Tenant(name) | Self::Collection(name) => name.split('/').next(),
+        }
+    }
+
+    fn needs_collection(&self, collection: &CollectionState) -> bool {
+        let name = &*collection.name;
+        let is_own = self.get_tenant().is_none_or(|tenant| tenant == collection.get_tenant());
+        let is_other =
+            matches!(self, Self::Collection(own) if *own != name && !has_progress_name(name));
+        name == VIEWS_TABLE_NAME || (is_own && !is_other)
+    }
+}
+
+/// The collections that exist at the timestamp of a restore.
+pub(super) struct Selection<'a> {
+    state: &'a State,
+    timestamp: Timestamp,
+    /// In order of name.
+    records: Vec<CollectionRecord>,
+    indexes: BTreeMap<CollectionId, usize>,
+    /// By the index of each progress table.
+    progress: BTreeMap<usize, ProgressReader>,
+    /// The rows of `VIEWS_TABLE_NAME`.
+    definitions: RowsBuilder,
+}
+
+/// `snapshot_timestamp` is that of the snapshot which the chunks of the collection `id` start with.
+fn create_record(
+    state: &State,
+    id: CollectionId,
+    snapshot_timestamp: Timestamp,
+    timestamp: Timestamp,
+) -> CollectionRecord {
+    let collection = &state.collections[&id];
+    let metadata = collection.metadata.get_at(timestamp);
+    let (name, metadata) =
+        (collection.name.to_string(), (metadata.version, metadata.value.clone()));
+    let mut record =
+        CollectionRecord::new(name, collection.kind, collection.retention, metadata, timestamp);
+    record.origin = collection.origin;
+    if collection.kind == CollectionKind::Source {
+        let upper = state.source_uppers.get(&id).filter(|_| collection.has_rows);
+        let upper = upper.copied().unwrap_or_default();
+        // The state has only the gaps above the hold of its segment.
+        let since = snapshot_timestamp.max(state.start.min(upper).previous());
+        let (is_ahead, gaps) = (collection.is_ahead, &collection.gaps);
+        SourceFrontiers { since, upper, is_ahead, gaps }.set_bounds(&mut record, timestamp);
+    }
+    record
+}
+
+impl<'a> Selection<'a> {
+    pub fn new(
+        state: &'a State,
+        snapshot_timestamps: impl Fn(CollectionId) -> Timestamp,
+        timestamp: Timestamp,
+        scope: Scope<'_>,
+    ) -> Self {
+        let selected = state
+            .collections
+            .iter()
+            .filter(|(_, it)| it.exists_at(timestamp) && scope.needs_collection(it));
+        // If a drop and a create of one name overlap on two partitions, the higher id supersedes.
+        let ids = BTreeMap::from_iter(selected.map(|(id, collection)| (&collection.name, *id)));
+        let records = Vec::from_iter(
+            ids.values().map(|id| create_record(state, *id, snapshot_timestamps(*id), timestamp)),
+        );
+        let indexes = BTreeMap::<_, usize>::from_iter(ids.into_values().zip(0..));
+        let progress_tables = indexes.iter().filter(|(_, index)| {
+            records[**index].kind == CollectionKind::Table
+                && has_progress_name(&records[**index].name)
+        });
+        let progress = progress_tables
+            .map(|(id, index)| (*index, ProgressReader::new(state.cluster_id, *id)))
+            .collect();
+        Self { state, timestamp, records, indexes, progress, definitions: RowsBuilder::default() }
+    }
+
+    pub fn add_chunk(&self, chunk: &Chunk, sorter: &mut Sorter) -> Result<()> {
+        let index = self.indexes.get(&chunk.collection);
+        let Some(&collection_index) = index.filter(|it| chunk.timestamp < self.records[**it].upper)
+        else {
+            return Ok(());
+        };
+        let is_later = chunk.timestamp > self.records[collection_index].get_snapshot().timestamp;
+        let timestamp = if is_later { chunk.timestamp } else { Timestamp::MIN };
+        for Row { key, value, diff } in chunk.rows.iter() {
+            let inserted_at =
+                if diff > 0 && !chunk.is_snapshot { chunk.timestamp } else { Timestamp::MIN };
+            let (key, value, diff) = (key.to_vec(), value.to_vec(), diff.into());
+            sorter.push(Entry { collection_index, timestamp, key, value, diff, inserted_at })?;
+        }
+        Ok(())
+    }
+
+    /// Adds the rows that an ordinary backup has of `entry` to `batch`.
+    fn convert_entry(&mut self, entry: &Entry, batch: &mut RowsBuilder) {
+        let CollectionRecord { name, kind, .. } = &self.records[entry.collection_index];
+        let has_commit_timestamp = entry.inserted_at > Timestamp::MIN
+            && *kind == CollectionKind::Table
+            && has_idempotency_name(name);
+        let annotated = has_commit_timestamp
+            .then(|| annotate_record(&entry.value, entry.inserted_at))
+            .flatten();
+        let (key, value) = (&entry.key[..], annotated.as_deref().unwrap_or(&entry.value));
+        // A count beyond 64 bits takes several rows.
+        let mut remaining = entry.diff;
+        while remaining != 0 {
+            let diff = remaining.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            remaining -= i128::from(diff);
+            let progress = self.progress.get_mut(&entry.collection_index);
+            if name == VIEWS_TABLE_NAME {
+                self.definitions.push(key, value, diff);
+            } else if progress.is_none_or(|reader| !reader.add_row(Row { key, value, diff })) {
+                batch.push(key, value, diff);
+            }
+        }
+    }
+
+    /// Writes the sorted `entries`, and records their extents and checksums.
+    pub async fn write_rows(
+        &mut self,
+        entries: impl Iterator<Item = Result<Entry>>,
+        writer: &mut PartWriter,
+    ) -> Result<()> {
+        let (mut batch, mut contents) = (RowsBuilder::default(), Contents::default());
+        let mut entries = entries.peekable();
+        while let Some(entry) = entries.next().transpose()? {
+            self.convert_entry(&entry, &mut batch);
+            let next = entries.peek().and_then(|next| next.as_ref().ok());
+            let is_last = next.is_none_or(|next| {
+                (next.collection_index, next.timestamp) != (entry.collection_index, entry.timestamp)
+            });
+            if batch.byte_count() >= if is_last { 1 } else { BATCH_BYTES } {
+                let rows = std::mem::take(&mut batch).finish();
+                contents.add_rows(&rows);
+                writer.write_chunk(&rows).await?;
+            }
+            if is_last {
+                let record = &mut self.records[entry.collection_index];
+                let (contents, extent) = (std::mem::take(&mut contents), writer.finish_extent());
+                match entry.timestamp {
+                    Timestamp::MIN => (record.contents, record.extent) = (contents, extent),
+                    timestamp => {
+                        record.later_updates.push(UpdateRecord { timestamp, contents, extent })
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The tables of views and of imports refer to ids, so their rows become records.
+    pub fn build_manifest(self, scope: Scope<'_>) -> Manifest {
+        let Self { state, timestamp, records, indexes, mut progress, definitions } = self;
+        let existing = state.collections.iter().filter(|(_, it)| it.exists_at(timestamp));
+        let foreign = state.foreign_collections.iter().filter(|(_, exists)| **exists);
+        let present = HashSet::from_iter(existing.map(|it| *it.0).chain(foreign.map(|it| *it.0)));
+        let mut views = decode_definitions(definitions.finish().iter());
+        views.retain(|view| indexes.contains_key(&view.output.id));
+        let records = records
+            .into_iter()
+            .enumerate()
+            .map(|(index, record)| (record, progress.remove(&index)));
+        let collections =
+            complete_records(records.filter(|(it, _)| it.name != VIEWS_TABLE_NAME).collect());
+        let mut tenants = state.quotas.as_deref().cloned().unwrap_or_default();
+        tenants.retain(|name, _| scope.get_tenant().is_none_or(|tenant| tenant == name));
+        for record in &collections {
+            tenants
+                .entry(record.name.split('/').next().unwrap_or_default().to_owned())
+                .or_default();
+        }
+        let mut manifest = Manifest {
+            timestamp,
+            wall_clock: state.wall_clock - state.upper.duration_since(timestamp),
+            cluster_id: Some(state.cluster_id),
+            tenants,
+            collections,
+            views: convert_views(views, &present),
+        };
+        manifest.truncate_views();
+        manifest
+    }
+}
