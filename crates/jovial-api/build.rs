@@ -28,6 +28,8 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("CampaignRequest", &["lease", "role"]),
     ("AddHoldsRequest", &["lease", "sinces"]),
     ("DowngradeHoldsRequest", &["lease", "sinces"]),
+    ("SetHoldLagsRequest", &["lease", "lags_ms"]),
+    ("AdvanceHoldsRequest", &["lease", "frontier"]),
     ("RemoveHoldsRequest", &["lease", "collections"]),
     ("OpenWriterRequest", &["lease", "source"]),
     ("CloseWriterRequest", &["lease", "source_id", "generation"]),

@@ -55,6 +55,10 @@ def time_holds(client: jovial.Client, lease: jovial.Lease, names: list[str], cou
     sinces, timestamps = dict.fromkeys(names, 0), itertools.count(client.read(names[0]).timestamp)
     report_duration(f"add_{len(names)}_holds", lambda: lease.add_holds(sinces, at_least=True))
     report_duration(f"downgrade_{len(names)}_holds", downgrade_holds, count)
+    lease.set_hold_lags(dict.fromkeys(names, 0))
+    report_duration(
+        f"advance_{len(names)}_holds", lambda: lease.advance_holds(next(timestamps)), count
+    )
     report_duration(f"remove_{len(names)}_holds", lambda: lease.remove_holds(*names))
     frontiers = client.watch_frontiers(*names, interval_ms=0 if len(names) == 1 else None)
     report_duration(f"start_watch_of_{len(names)}", lambda: next(frontiers))

@@ -222,6 +222,31 @@ def test_append_more_than_one_message_atomically(client: jovial.Client, source: 
     assert read_source(client, source, 0) == rows
 
 
+def test_advance_holds_by_their_lags(client: jovial.Client, table: str, source: str) -> None:
+    names = [f"{table}-{index}" for index in range(3)]
+    client.create_collections(*names, retention_ms=1)
+    with client.open_lease("holder") as lease:
+        held = lease.add_holds(dict.fromkeys([*names, source], 0), at_least=True)
+        frontier = client.read(table).timestamp + 100_000
+        with pytest.raises(jovial.InvalidError, match="SetHoldLags"):
+            lease.advance_holds(frontier)
+        with pytest.raises(jovial.NotFoundError):
+            lease.set_hold_lags({table: 1})
+        with pytest.raises(jovial.InvalidError, match="too long"):
+            lease.set_hold_lags({source: 2**64 - 1})
+        lease.set_hold_lags({names[0]: 10, names[1]: 20, names[2]: 30, source: 40})
+        lease.open_writer(source).append([], 10)
+
+        limits = {names[2]: held[names[2]] + 1}
+        kept_back = {**limits, source: 9}
+        wait_until(lambda: lease.advance_holds(frontier, limits=limits) == kept_back)
+        expected = [frontier - 10_000, frontier - 20_000, limits[names[2]]]
+        wait_until(lambda: [client.describe_collection(it).since for it in names] == expected)
+        lease.remove_holds(source)
+        assert lease.advance_holds(frontier) == {}
+        wait_until(lambda: client.describe_collection(names[2]).since == frontier - 30_000)
+
+
 def test_compact_up_to_downgraded_hold(client: jovial.Client, table: str) -> None:
     name = f"{table}-short"
     client.create_collections(name, retention_ms=1)

@@ -28,6 +28,7 @@ mod reads;
 mod replication;
 mod streams;
 mod timeline;
+mod trailing_holds;
 mod votes;
 
 /// Returns whether the set `mask` has the element `index`.

@@ -42,6 +42,8 @@ pub enum Property {
     TrueRefusal,
     /// A granted hold exists, and the since stays at or below what its owner has requested.
     HoldProtection,
+    /// A hold is at or above the timestamp that the store has confirmed to its owner.
+    ConfirmedDowngrade,
     /// The timestamp of an exact hold is in no gap.
     ReadableHold,
     /// No hold or campaign exists after its release or resignation.

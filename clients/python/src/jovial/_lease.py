@@ -197,6 +197,23 @@ class Lease:
         request = control.DowngradeHoldsRequest(lease=self._route.lease_handle, sinces=sinces)
         self._route.repeat_change(request, control.DowngradeHoldsResponse)
 
+    def set_hold_lags(self, lags_ms: Mapping[str, int]) -> None:
+        """Makes the holds on these collections trail the frontier of `advance_holds`."""
+        request = control.SetHoldLagsRequest(lease=self._route.lease_handle, lags_ms=lags_ms)
+        self._route.repeat_change(request, control.SetHoldLagsResponse)
+
+    def advance_holds(
+        self, frontier: int, *, limits: Mapping[str, int] | None = None
+    ) -> dict[str, int]:
+        """Raises each hold that has a lag to `frontier` less that lag, and not above its limit.
+
+        A hold on a source also stops at its last readable time. Returns the holds that stayed back.
+        """
+        request = control.AdvanceHoldsRequest(
+            lease=self._route.lease_handle, frontier=frontier, limits=limits
+        )
+        return dict(self._route.repeat_change(request, control.AdvanceHoldsResponse).kept_back)
+
     def remove_holds(self, *collections: str) -> None:
         """Releases the holds on these collections, if the lease has them."""
         request = control.RemoveHoldsRequest(

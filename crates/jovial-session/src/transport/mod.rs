@@ -66,6 +66,8 @@ macro_rules! for_unary_control_calls {
             campaign(CampaignRequest) -> CampaignResponse;
             add_holds(AddHoldsRequest) -> AddHoldsResponse;
             downgrade_holds(DowngradeHoldsRequest) -> DowngradeHoldsResponse;
+            set_hold_lags(SetHoldLagsRequest) -> SetHoldLagsResponse;
+            advance_holds(AdvanceHoldsRequest) -> AdvanceHoldsResponse;
             remove_holds(RemoveHoldsRequest) -> RemoveHoldsResponse;
             open_writer(OpenWriterRequest) -> OpenWriterResponse;
             close_writer(CloseWriterRequest) -> CloseWriterResponse;

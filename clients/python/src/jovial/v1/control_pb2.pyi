@@ -224,6 +224,55 @@ class DowngradeHoldsResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class SetHoldLagsRequest(_message.Message):
+    __slots__ = ("lease", "lags_ms")
+    class LagsMsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    LAGS_MS_FIELD_NUMBER: _ClassVar[int]
+    lease: int
+    lags_ms: _containers.ScalarMap[str, int]
+    def __init__(self, lease: _Optional[int] = ..., lags_ms: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
+class SetHoldLagsResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class AdvanceHoldsRequest(_message.Message):
+    __slots__ = ("lease", "frontier", "limits")
+    class LimitsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    LEASE_FIELD_NUMBER: _ClassVar[int]
+    FRONTIER_FIELD_NUMBER: _ClassVar[int]
+    LIMITS_FIELD_NUMBER: _ClassVar[int]
+    lease: int
+    frontier: int
+    limits: _containers.ScalarMap[str, int]
+    def __init__(self, lease: _Optional[int] = ..., frontier: _Optional[int] = ..., limits: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
+class AdvanceHoldsResponse(_message.Message):
+    __slots__ = ("kept_back",)
+    class KeptBackEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    KEPT_BACK_FIELD_NUMBER: _ClassVar[int]
+    kept_back: _containers.ScalarMap[str, int]
+    def __init__(self, kept_back: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
 class RemoveHoldsRequest(_message.Message):
     __slots__ = ("lease", "collections")
     LEASE_FIELD_NUMBER: _ClassVar[int]

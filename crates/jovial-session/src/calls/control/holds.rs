@@ -1,13 +1,16 @@
-//! `AddHolds`, `DowngradeHolds` and `RemoveHolds`: the holds under a caller's lease.
+//! The calls that add, raise and remove the holds under a caller's lease.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use jovial_api as api;
 use jovial_client::{
-    Collection, CollectionKind, Error, ErrorKind, HoldMode, ReadHold, Result, Timestamp,
+    Collection, CollectionKind, Error, ErrorKind, FrontierWatch, HoldMode, ReadHold, Result,
+    Timestamp,
 };
 
 use super::lease::translate_closed;
+use super::watch::WATCHED_ENTRY_BYTES;
 use crate::access::Caller;
 use crate::budget::Permit;
 use crate::calls::check_entry_count;
@@ -20,6 +23,25 @@ pub struct HoldSet {
     hold: Option<ReadHold>,
     /// What each name meant when it was held, since a hold stays with a dropped collection.
     collections: HashMap<String, (Collection, Permit)>,
+    /// The uppers of `trailing_sources`. It subscribes to nothing while there is none.
+    watch: Option<FrontierWatch>,
+    trailing_sources: HashMap<Collection, Permit>,
+}
+
+impl HoldSet {
+    /// Replaces each name by its held collection.
+    fn resolve_names<T>(
+        &self,
+        values: &BTreeMap<String, u64>,
+        convert: impl Fn(u64) -> T,
+    ) -> Result<Vec<(Collection, T)>> {
+        let resolve = |(name, value): (&String, &u64)| {
+            let (collection, _) =
+                self.collections.get(name).ok_or_else(|| describe_missing_hold(name))?;
+            Ok((collection.clone(), convert(*value)))
+        };
+        values.iter().map(resolve).collect()
+    }
 }
 
 impl Session {
@@ -38,7 +60,7 @@ impl Session {
         let collections = self.resolve_current_collections(caller, &names).await?;
         let collections = apply_history_versions(collections, &history_versions);
         let history_versions = self.fetch_source_versions(&collections).await?;
-        let HoldSet { hold, collections: held } = &mut *entry.holds.lock().await;
+        let HoldSet { hold, collections: held, .. } = &mut *entry.holds.lock().await;
         let translate = |error| translate_closed(error, &entry.lease, handle);
         let hold = match hold {
             Some(hold) => hold,
@@ -92,18 +114,53 @@ impl Session {
     ) -> Result<api::DowngradeHoldsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
         let set = entry.holds.lock().await;
-        let sinces = request.sinces.iter().map(|(name, since)| {
-            let (collection, _) =
-                set.collections.get(name).ok_or_else(|| describe_missing_hold(name))?;
-            Ok((collection, Timestamp(*since)))
-        });
-        let sinces = sinces.collect::<Result<Vec<_>>>()?;
+        let sinces = set.resolve_names(&request.sinces, Timestamp)?;
         if let Some(hold) = &set.hold {
-            sinces.into_iter().for_each(|(collection, since)| hold.downgrade(collection, since));
+            sinces.into_iter().for_each(|(collection, since)| hold.downgrade(&collection, since));
             let result = hold.flush().await;
             result.map_err(|error| translate_closed(error, &entry.lease, request.lease))?;
         }
         Ok(api::DowngradeHoldsResponse {})
+    }
+
+    pub async fn set_hold_lags(
+        &self,
+        caller: &Caller,
+        request: api::SetHoldLagsRequest,
+    ) -> Result<api::SetHoldLagsResponse> {
+        let entry = self.find_lease(caller, request.lease)?;
+        let set = &mut *entry.holds.lock().await;
+        let lags = set.resolve_names(&request.lags_ms, Duration::from_millis)?;
+        let is_new_source = |it: &&Collection| {
+            it.kind() == CollectionKind::Source && !set.trailing_sources.contains_key(*it)
+        };
+        let sources = Vec::from_iter(lags.iter().map(|(it, _)| it).filter(is_new_source).cloned());
+        let take_permit = |_| self.read_state.take_units(caller, WATCHED_ENTRY_BYTES);
+        let permits = sources.iter().map(take_permit).collect::<Result<Vec<_>>>()?;
+        if let Some(hold) = &set.hold {
+            hold.set_lags(&lags)?;
+            let create_watch = || self.client.watch_frontiers(&[], Default::default());
+            set.watch.get_or_insert_with(create_watch).add_collections(&sources);
+            set.trailing_sources.extend(sources.into_iter().zip(permits));
+        }
+        Ok(api::SetHoldLagsResponse {})
+    }
+
+    pub async fn advance_holds(
+        &self,
+        caller: &Caller,
+        request: api::AdvanceHoldsRequest,
+    ) -> Result<api::AdvanceHoldsResponse> {
+        let entry = self.find_lease(caller, request.lease)?;
+        let set = entry.holds.lock().await;
+        let limits = set.resolve_names(&request.limits, Timestamp)?;
+        let Some((hold, watch)) = set.hold.as_ref().zip(set.watch.as_ref()) else {
+            return Err(Error::invalid("no hold of the lease has a lag: call SetHoldLags first"));
+        };
+        let kept_back = hold.advance(Timestamp(request.frontier), watch, &limits);
+        hold.flush().await.map_err(|error| translate_closed(error, &entry.lease, request.lease))?;
+        let kept_back = kept_back.into_iter().map(|(it, since)| (it.name().to_owned(), since.0));
+        Ok(api::AdvanceHoldsResponse { kept_back: kept_back.collect() })
     }
 
     pub async fn remove_holds(
@@ -112,9 +169,14 @@ impl Session {
         request: api::RemoveHoldsRequest,
     ) -> Result<api::RemoveHoldsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
-        let HoldSet { hold, collections } = &mut *entry.holds.lock().await;
+        let HoldSet { hold, collections, watch, trailing_sources } = &mut *entry.holds.lock().await;
         let removed = request.collections.iter().filter_map(|name| collections.remove(name));
         let removed = Vec::from_iter(removed.map(|(collection, _)| collection));
+        let sources = removed.iter().filter(|it| trailing_sources.remove(it).is_some());
+        let sources = Vec::from_iter(sources.cloned());
+        if let Some(watch) = watch.as_ref().filter(|_| !sources.is_empty()) {
+            watch.remove_collections(&sources);
+        }
         if let Some(hold) = hold {
             let result = hold.remove(&removed).await;
             result.map_err(|error| translate_closed(error, &entry.lease, request.lease))?;

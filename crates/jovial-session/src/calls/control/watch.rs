@@ -22,7 +22,7 @@ const MAX_FRONTIER_INTERVAL_MS: u32 = 10_000;
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const COLLECTIONS_PER_DROP_CHECK: usize = 1000;
 /// The memory of what is watched: in the library's state, in the last state and in a message.
-const WATCHED_ENTRY_BYTES: usize = 3 * TARGET_OVERHEAD_BYTES;
+pub(super) const WATCHED_ENTRY_BYTES: usize = 3 * TARGET_OVERHEAD_BYTES;
 
 /// The memory of a watch whose size is known only from its results.
 struct WatchMemory {
