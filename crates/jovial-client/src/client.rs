@@ -18,6 +18,7 @@ use crate::backoff::{Backoff, is_transient, retry_transient};
 use crate::clock::TimelineClock;
 use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
+use crate::read::StalenessBounds;
 use crate::retry::Effect;
 use crate::transaction::RecentCommits;
 use crate::transport::{Call, Failure, Router, extract_response};
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub names: NameCache,
     pub leases: LeaseRegistry,
     pub recent_commits: RecentCommits,
+    pub staleness: StalenessBounds,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
     /// The tasks that release what dropped handles had.
@@ -106,6 +108,7 @@ impl Client {
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
             recent_commits: RecentCommits::default(),
+            staleness: StalenessBounds::default(),
             clock: Arc::default(),
             counters: Arc::default(),
             cleanups,
@@ -192,7 +195,11 @@ impl Client {
         call: Call,
         request: DataRequest,
     ) -> Result<DataResponse, Failure> {
+        let is_description = matches!(request, DataRequest::Describe { .. });
         let response = self.router().call(call, &mut Request::Data(request), |_| {}).await?;
+        if is_description {
+            self.shared.staleness.record_observation(call.group);
+        }
         Ok(extract_response!(response, Response::Data(response) => response)?)
     }
 

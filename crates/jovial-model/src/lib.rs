@@ -23,6 +23,7 @@ mod mirrors;
 mod moves;
 mod origins;
 mod partition_log;
+mod promises;
 mod property;
 mod reads;
 mod replication;

@@ -1,10 +1,11 @@
 //! Paged reads. Each page is exact or refused, and the client asks for the next one at the same
 //! timestamp, so a large read takes bounded memory and may continue on any replica.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_types::{CollectionId, GroupId, KeyRange, Rows, Timestamp};
+use jovial_types::{CollectionId, GroupId, KeyRange, NodeId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The size at which a page ends. A page has at least one row, so it can be larger.
@@ -81,6 +82,22 @@ pub struct Query {
     /// The `next` cursor of the previous page.
     pub cursor: Option<Cursor>,
     pub options: QueryOptions,
+}
+
+/// Spreads reads over replicas. The pages of one scan and the polls of one listen have the same key.
+#[derive(Clone, Copy, Debug)]
+pub struct SpreadKey(u64);
+
+impl SpreadKey {
+    pub fn new(query: &Query) -> Self {
+        let target = query.targets.first().map(|it| (it.collection, &it.range.start));
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(target))
+    }
+
+    /// Returns the weight of `node` in a rendezvous hash. `seed` differs between clients.
+    pub fn rank_node(self, seed: u64, node: NodeId) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.0, seed, node))
+    }
 }
 
 /// Changes what a read refuses.

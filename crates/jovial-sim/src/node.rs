@@ -2,6 +2,7 @@
 
 mod cpu;
 mod damaged_copies;
+mod pages;
 mod requests;
 
 use std::any::Any;
@@ -516,6 +517,12 @@ impl Node {
         let deadline = plane.poll(now, &mut outputs);
         if let Some(plane) = (&**plane as &dyn Any).downcast_ref::<DataPlane>() {
             environment.invariants.timeline.observe_node(self.id, plane.link().timeline());
+            pages::check_pages(
+                (self.id, plane),
+                &process.engine,
+                &outputs,
+                &mut environment.invariants,
+            );
         }
         process.get_thread(kind).charge_outputs(environment.now, &outputs);
         for output in outputs {

@@ -3,30 +3,31 @@
 //! Each partition has a long poll for its next update. An update at `t` can be delivered only when
 //! every other partition is complete below `t`, so its arrival replaces their long polls with
 //! reads at `t`, which close their tables on demand. That costs one round trip, not a poll interval.
+//! A busy listen on one partition keeps several polls outstanding: see `pushed`.
 //!
 //! Progress never covers an undelivered update, and never follows only a part of a timestamp. A
 //! batch either raises the upper above everything delivered, or leaves the upper as it was.
 
 use std::collections::VecDeque;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use jovial_proto::read::{PAGE_BYTES, QueryOptions, ReadChunk, ReadPage, ReadTime};
+use jovial_proto::read::{PAGE_BYTES, QueryOptions, ReadChunk, ReadPage, ReadRequest, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::pager::{Pager, request_page};
+use super::pushed::{PageFuture, PushedPolls};
 use super::time::list_sources;
 use super::{ReadTarget, Scan, build_stopped_error, list_collections};
 use crate::backoff::{Backoff, is_transient};
 use crate::{Client, Collection, HoldMode, Lease, ReadHold};
 
-/// The leader waits no longer than this for an update.
-const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// A replica waits no longer than this for an update.
+const MAX_PROGRESS_INTERVAL: Duration = jovial_proto::read::MAX_READ_WAIT;
 /// The least time that a read of a source at a given timestamp waits for the source's upper.
 const MIN_CATCH_UP_WAIT: Duration = Duration::from_millis(250);
 
@@ -396,6 +397,8 @@ struct Feed {
     /// Fetched and not delivered, in timestamp order.
     chunks: VecDeque<ReadChunk>,
     request: Option<PendingRequest>,
+    /// They take the place of `request`.
+    pushed: Option<PushedPolls>,
     /// The previous request was a read of sources at a timestamp.
     has_waited_for_sources: bool,
     /// Set while requests fail.
@@ -407,7 +410,7 @@ struct Feed {
 struct PendingRequest {
     kind: RequestKind,
     /// `None` after the targets were found to have moved, and were resolved again.
-    page: BoxFuture<'static, Result<Option<ReadPage>>>,
+    page: PageFuture,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -425,6 +428,7 @@ impl Feed {
             pager,
             chunks: VecDeque::new(),
             request: None,
+            pushed: None,
             has_waited_for_sources: false,
             backoff: None,
             error: None,
@@ -433,6 +437,18 @@ impl Feed {
 
     fn get_upper(&self) -> Timestamp {
         self.pager.fetched_through().unwrap_or_default().next()
+    }
+
+    /// Returns the answer to a request, or `None` if the pushed polls have ended without a page.
+    fn poll_response(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Option<ReadPage>>>> {
+        if let Some(pushed) = &mut self.pushed {
+            let page = ready!(pushed.poll_page(context, self.pager.fetched_through()));
+            return Poll::Ready(page.map(|page| Ok(Some(page))));
+        }
+        self.request.as_mut().map_or(Poll::Pending, |it| it.page.poll_unpin(context).map(Some))
     }
 
     fn is_full(&self) -> bool {
@@ -518,19 +534,16 @@ impl Merger {
                 return Err(error);
             }
             let response = std::future::poll_fn(|context| {
-                let requests = self.feeds.iter_mut().enumerate();
-                let mut requests =
-                    requests.filter_map(|(index, feed)| Some((index, feed.request.as_mut()?)));
-                let ready =
-                    requests.find_map(|(index, request)| match request.page.poll_unpin(context) {
-                        Poll::Ready(result) => Some((index, result)),
-                        Poll::Pending => None,
-                    });
+                let mut feeds = self.feeds.iter_mut().enumerate();
+                let ready = feeds.find_map(|(index, feed)| match feed.poll_response(context) {
+                    Poll::Ready(result) => Some((index, result)),
+                    Poll::Pending => None,
+                });
                 ready.map_or(Poll::Pending, Poll::Ready)
             });
             tokio::select! {
                 biased;
-                (index, result) = response => self.handle_result(index, result)?,
+                (index, result) = response => result.map_or(Ok(()), |it| self.handle_result(index, it))?,
                 Ok(()) = self.controls.changed() => {}
             }
         }
@@ -538,9 +551,12 @@ impl Merger {
 
     fn handle_result(&mut self, index: usize, result: Result<Option<ReadPage>>) -> Result<()> {
         let feed = &mut self.feeds[index];
-        feed.request = None;
+        let kind = feed.request.take().map(|request| request.kind);
         match result {
             Ok(Some(page)) => {
+                if kind == Some(RequestKind::LongPoll) {
+                    feed.pushed = PushedPolls::start_after(&page);
+                }
                 feed.backoff = None;
                 feed.chunks.extend(feed.pager.apply_page(page));
             }
@@ -596,7 +612,30 @@ impl Merger {
         ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
     }
 
+    /// Keeps the pushed polls of a feed outstanding, and returns whether it has any. A listen that is
+    /// paced, or that replaces its polls to make progress, has none.
+    fn ensure_pushed_polls(&mut self, index: usize) -> bool {
+        let Controls { min_poll_interval, required_timestamp } = *self.controls.borrow();
+        let may_push = self.feeds.len() == 1 && min_poll_interval.is_zero();
+        let (Feed { pager, pushed, .. }, max_wait) =
+            (&mut self.feeds[index], self.progress_interval);
+        let may_push = may_push && Some(required_timestamp) <= pager.fetched_through();
+        let start_poll = |listen_id| {
+            let client = self.client.clone();
+            let deadline = Instant::now() + max_wait + client.timeout();
+            let (call, request) = pager.build_request(ReadTime::Freshest, max_wait, deadline);
+            let request = ReadRequest { listen_id: Some(listen_id), ..request };
+            async move { request_page(&client, call.with_max_wait(max_wait), request).await }
+                .boxed()
+        };
+        pushed.take_if(|pushed| !(may_push && pushed.fill_window(start_poll)));
+        pushed.is_some()
+    }
+
     fn ensure_request(&mut self, index: usize) {
+        if self.ensure_pushed_polls(index) {
+            return;
+        }
         let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
         let feed = &mut self.feeds[index];
         let is_paused = feed.is_full() || feed.error.is_some();

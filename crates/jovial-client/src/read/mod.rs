@@ -3,7 +3,9 @@
 mod history;
 mod listen;
 mod pager;
+mod pushed;
 mod refresh;
+mod staleness;
 mod time;
 
 use std::collections::VecDeque;
@@ -18,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::history::HandleHistory;
 pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
 use self::pager::Pager;
+pub(crate) use self::staleness::StalenessBounds;
 use crate::backoff::retry_transient;
 use crate::{Client, Collection, HoldMode, ReadHold};
 

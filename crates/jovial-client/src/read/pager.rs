@@ -18,7 +18,7 @@ use crate::retry::Effect;
 use crate::transport::{Call, Failure, OverloadPolicy, extract_response};
 use crate::{Client, Collection};
 
-/// How long the leader waits for a timestamp to become readable before the client asks again.
+/// How long a replica waits for a timestamp to become readable before the client asks again.
 const MAX_UPPER_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -88,7 +88,7 @@ impl Pager {
         time: ReadTime,
         max_wait: Duration,
         deadline: Instant,
-    ) -> (Call, DataRequest) {
+    ) -> (Call, ReadRequest) {
         let convert = |(_, target): &(u32, ReadTarget)| read::ReadTarget {
             collection: target.collection.id(),
             range: target.range.clone(),
@@ -106,13 +106,7 @@ impl Pager {
         };
         let call = Call::new(self.partition, Effect::Query, deadline)
             .for_collection(&self.targets[0].1.collection);
-        (
-            call,
-            DataRequest::Read(ReadRequest {
-                max_wait,
-                ..ReadRequest::new(self.partition, time, query)
-            }),
-        )
+        (call, ReadRequest { max_wait, ..ReadRequest::new(self.partition, time, query) })
     }
 
     /// Moves past `page`, and returns its chunks with the target indexes of the whole read.
@@ -223,21 +217,27 @@ fn split_targets(mut targets: Vec<(u32, ReadTarget)>) -> Vec<Vec<(u32, ReadTarge
 pub(super) async fn request_page(
     client: &Client,
     call: Call,
-    request: DataRequest,
+    request: ReadRequest,
 ) -> Result<Option<ReadPage>> {
-    let request = &mut Request::Data(request);
-    // Each send gets a new floor, so the wait must grow until it covers the lag of the upper.
+    let (request, staleness) =
+        (&mut Request::Data(DataRequest::Read(request)), &client.shared.staleness);
     let mut is_resend = false;
-    let extend_wait = |request: &mut Request| {
-        if let Request::Data(DataRequest::Read(read)) = request
-            && std::mem::replace(&mut is_resend, true)
-            && read.needs_floor()
-        {
+    let update_request = |request: &mut Request| {
+        let Request::Data(DataRequest::Read(read)) = request else { return };
+        let is_resend = std::mem::replace(&mut is_resend, true);
+        // The first send may have failed on a follower's disk or links, so the others go to the leader.
+        read.max_staleness = (!is_resend).then(|| staleness.get_max_staleness(call.group));
+        // Each send gets a new floor, so the wait must grow until it covers the lag of the upper.
+        if is_resend && read.needs_floor() {
             read.max_wait =
                 read.max_wait.saturating_mul(2).min(read::MAX_READ_WAIT).max(read.max_wait);
         }
     };
-    match client.router().call(call, request, extend_wait).await {
+    let result = client.router().call(call, request, update_request).await;
+    if result.is_err() {
+        staleness.record_observation(call.group);
+    }
+    match result {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
         result => {
             extract_response!(result?, Response::Data(DataResponse::Page(page)) => Some(page))

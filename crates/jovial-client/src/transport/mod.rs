@@ -1,7 +1,7 @@
 //! Delivery of requests through gateways.
 //!
 //! Any node serves any request, so a client connects to a few near ones (`selection`, `gateways`),
-//! and picks one of them for each send (`policy`). A slow answer is never abandoned because it is
+//! and picks one of them for each send (`policy`, `replicas`). A slow answer is never abandoned because it is
 //! slow. A request is sent to another gateway only if its own rejects it, closes the connection, or
 //! is silent or cut off while a standby is not (`monitor`, `attempt`).
 
@@ -14,6 +14,7 @@ mod monitor;
 mod outage;
 mod policy;
 mod relay;
+mod replicas;
 mod response_check;
 mod router;
 mod selection;

@@ -2,9 +2,10 @@
 
 use jovial_proto::control::{GroupPlacement, Topology};
 use jovial_proto::data::{DataRequest, Mutation};
-use jovial_proto::read::ReadTime;
 use jovial_proto::{MIN_BULK_BYTES, Request};
 use jovial_types::{GroupId, NodeId};
+
+use super::replicas::ReadDestination;
 
 /// Where a request is served soonest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,7 +15,7 @@ pub enum Affinity {
     Follower,
     /// The best gateway whatever the partition, so that a request to each partition shares one packet.
     FirstGateway,
-    /// A near node, whose forward also obtains the floor. The leader saves a hop if it is near too.
+    /// A near node, and the leader if that is near too. A read takes any replica: see `replicas`.
     NearLeader,
     /// The leader at any distance, since a gateway could only add a hop.
     Leader,
@@ -37,10 +38,10 @@ impl Affinity {
             }
             DataRequest::Commit { .. } | DataRequest::Mutate { .. } => Self::Bulk,
             DataRequest::Read(read) if read.query.cursor.is_some() => Self::Bulk,
-            DataRequest::Read(read) if read.time == ReadTime::Latest => Self::NearLeader,
-            DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Self::NearLeader,
-            DataRequest::Read(_)
-            | DataRequest::Describe { .. }
+            DataRequest::Read(_) | DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => {
+                Self::NearLeader
+            }
+            DataRequest::Describe { .. }
             | DataRequest::ListHolds { .. }
             | DataRequest::Reserve { .. }
             | DataRequest::MutateEach { .. }
@@ -50,7 +51,7 @@ impl Affinity {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Role {
+pub enum Role {
     Leader,
     Follower,
     None,
@@ -60,7 +61,7 @@ pub fn get_leader(placement: &GroupPlacement) -> NodeId {
     placement.leader_hint.unwrap_or(placement.preferred_leader)
 }
 
-fn get_role(topology: &Topology, group: GroupId, node: NodeId) -> Role {
+pub fn get_role(topology: &Topology, group: GroupId, node: NodeId) -> Role {
     match topology.get_group(group) {
         Some(placement) if get_leader(placement) == node => Role::Leader,
         Some(placement) if placement.replicas.contains(&node) => Role::Follower,
@@ -74,6 +75,8 @@ pub struct Destination {
     pub affinity: Affinity,
     /// The groups whose leaders serve it, sorted. Any node serves it if there is none.
     pub groups: Vec<GroupId>,
+    /// Set if any replica serves it.
+    pub read: Option<ReadDestination>,
 }
 
 impl Destination {
@@ -86,7 +89,11 @@ impl Destination {
             _ => vec![group],
         };
         groups.sort_unstable();
-        Self { affinity: Affinity::of_request(request, request_bytes), groups }
+        let read = match request {
+            Request::Data(DataRequest::Read(read)) => Some(ReadDestination::new(read)),
+            _ => None,
+        };
+        Self { affinity: Affinity::of_request(request, request_bytes), groups, read }
     }
 
     /// Returns the gateway that wins a tie, modulo their number, so that equally good ones share the groups.
@@ -132,8 +139,11 @@ mod tests {
 
     /// `gateways` are nodes with their tiers.
     fn choose_node(affinity: Affinity, groups: &[u32], gateways: &[(u32, u32)]) -> u32 {
-        let destination =
-            Destination { affinity, groups: groups.iter().copied().map(GroupId).collect() };
+        let destination = Destination {
+            affinity,
+            groups: groups.iter().copied().map(GroupId).collect(),
+            read: None,
+        };
         let get_cost = |(node, tier): &&(u32, u32)| {
             destination.get_cost(&build_topology(), NodeId(*node), *tier)
         };
@@ -149,7 +159,7 @@ mod tests {
     }
 
     #[test]
-    fn send_only_reads_without_floor_to_distant_leader() {
+    fn send_only_queries_of_the_leader_to_distant_leader() {
         assert_eq!(choose_node(Affinity::NearLeader, &[2], &[(3, 0), (2, 0)]), 2);
         assert_eq!(choose_node(Affinity::NearLeader, &[2], &[(3, 0), (2, 1)]), 3);
         assert_eq!(choose_node(Affinity::Leader, &[2], &[(3, 0), (2, 1)]), 2);

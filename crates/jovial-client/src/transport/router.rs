@@ -24,6 +24,7 @@ use super::link::ExpectedNode;
 use super::outage::Outages;
 use super::policy::{self, Affinity, Destination};
 use super::relay::RelaySelector;
+use super::replicas::{DISTANT_ROUND_TRIP, ReplicaPolicy};
 use super::selection::Phase;
 use super::{Dialer, Link};
 use crate::ClientConfig;
@@ -62,7 +63,8 @@ struct State {
     nodes: FxHashMap<NodeId, Arc<Link>>,
     /// Best first.
     gateways: Vec<Gateway>,
-    /// A leader that bulk requests reach directly although it is no gateway, and its latest use.
+    replica_policy: ReplicaPolicy,
+    /// A replica that bulk requests reach directly although it is no gateway, and its latest use.
     direct: Option<(NodeId, Instant)>,
     /// The nodes whose calls are being sent elsewhere.
     abandoned: Vec<NodeId>,
@@ -76,25 +78,35 @@ struct State {
 pub(crate) type Route = (NodeId, Arc<Link>);
 
 impl State {
-    /// Returns the direct link if it leads to the leader of `destination`. A bulk request opens it
-    /// for its successors, and passes through a gateway meanwhile.
-    fn use_direct_link(&mut self, destination: &Destination, now: Instant) -> Option<Route> {
-        let (Affinity::Bulk, [group]) = (destination.affinity, &destination.groups[..]) else {
-            return None;
-        };
-        let leader = policy::get_leader(self.topology.get_group(*group)?);
-        let is_taken = |(node, used_at)| node != leader && now < used_at + DIRECT_LINK_TIMEOUT;
-        if self.gateways.iter().any(|it| it.node == leader) || self.direct.is_some_and(is_taken) {
+    /// Returns the node that a bulk request should reach without passing through `gateway`.
+    fn find_direct_node(&self, destination: &Destination, gateway: NodeId) -> Option<NodeId> {
+        match (destination.affinity, &destination.groups[..], &destination.read) {
+            (Affinity::Bulk, _, Some(read)) => {
+                let direct = self.direct.map(|(node, _)| node);
+                self.replica_policy.find_direct_replica(&self.topology, read, gateway, direct)
+            }
+            (Affinity::Bulk, [group], None) => {
+                self.topology.get_group(*group).map(policy::get_leader)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the direct link if it leads to `target`. A bulk request opens it for its successors, and
+    /// passes through a gateway meanwhile.
+    fn use_direct_link(&mut self, target: NodeId, now: Instant) -> Option<Route> {
+        let is_taken = |(node, used_at)| node != target && now < used_at + DIRECT_LINK_TIMEOUT;
+        if self.gateways.iter().any(|it| it.node == target) || self.direct.is_some_and(is_taken) {
             return None;
         }
-        let link = self.nodes.get(&leader)?;
-        if let Some((previous, _)) = self.direct.replace((leader, now)).filter(|it| it.0 != leader)
+        let link = self.nodes.get(&target)?;
+        if let Some((previous, _)) = self.direct.replace((target, now)).filter(|it| it.0 != target)
         {
             self.nodes.get(&previous).inspect(|link| link.release());
         }
         link.retain();
-        let is_usable = link.get_status().is_healthy() && !self.abandoned.contains(&leader);
-        is_usable.then(|| (leader, link.clone()))
+        let is_usable = link.get_status().is_healthy() && !self.abandoned.contains(&target);
+        is_usable.then(|| (target, link.clone()))
     }
 }
 
@@ -121,7 +133,11 @@ impl Router {
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
         let links =
             dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();
-        let state = Mutex::new(State { links, ..State::default() });
+        let state = Mutex::new(State {
+            links,
+            replica_policy: ReplicaPolicy::new(seed),
+            ..State::default()
+        });
         let selector = match purpose {
             Purpose::Client => GatewaySelector::new(GATEWAY_COUNT, seed, true),
             _ => GatewaySelector::new(HEARTBEAT_GATEWAY_COUNT, seed, false),
@@ -223,6 +239,8 @@ impl Router {
         let state = &mut *self.state.lock();
         let identify = |gateway: &Gateway| (gateway.node, gateway.tier);
         let has_changed = !gateways.iter().map(identify).eq(state.gateways.iter().map(identify));
+        let is_distant = |it: &Gateway| it.link.get_status().round_trip >= Some(DISTANT_ROUND_TRIP);
+        state.replica_policy.is_distant = gateways.iter().any(is_distant);
         state.gateways = gateways;
         for node in state.abandoned.iter().chain(abandoned) {
             state.nodes.get(node).inspect(|link| link.set_abandoned(abandoned.contains(node)));
@@ -244,17 +262,27 @@ impl Router {
     ) -> Option<Route> {
         self.refresh_old_hints();
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let direct =
-            rejecters.is_empty().then(|| state.use_direct_link(destination, now)).flatten();
+        let ranking = destination.read.map(|read| state.replica_policy.rank_replicas(now, read));
         let (offset, count) = (destination.get_gateway_offset(), state.gateways.len());
         let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
         let best = gateways.min_by_key(|gateway| {
             (
                 rejecters.contains(&gateway.node),
-                destination.get_cost(&state.topology, gateway.node, gateway.tier),
+                match &ranking {
+                    Some(ranking) => {
+                        (gateway.tier, ranking.get_rank(&state.topology, gateway.node))
+                    }
+                    None => {
+                        let (tier, cost) =
+                            destination.get_cost(&state.topology, gateway.node, gateway.tier);
+                        (tier, (cost, 0))
+                    }
+                },
             )
         });
-        direct.or_else(|| best.map(|gateway| (gateway.node, gateway.link.clone())))
+        let (node, link) = best.map(|gateway| (gateway.node, gateway.link.clone()))?;
+        let target = state.find_direct_node(destination, node).filter(|_| rejecters.is_empty());
+        target.and_then(|target| state.use_direct_link(target, now)).or(Some((node, link)))
     }
 
     pub(super) async fn wait_for_any_gateway(&self) {

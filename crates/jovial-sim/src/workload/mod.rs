@@ -15,6 +15,7 @@ mod process;
 mod quotas;
 mod reads;
 mod recovery;
+mod replica_reads;
 mod sinks;
 mod streams;
 mod trailing_holds;
@@ -281,6 +282,7 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
         );
     }
     tasks.extend(streams::spawn_writers(&operator, [&session, &first_candidate]));
+    tasks.extend(replica_reads::spawn_reader(&fleet, &observer));
     tasks.extend(sinks::spawn_sinks([&observer, &operator]));
     let mut services = Vec::new();
     if scenario.has_views {

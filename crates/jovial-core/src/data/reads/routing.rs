@@ -1,12 +1,10 @@
 //! Chooses the replica that serves a read. A wrong choice only costs time.
 
-use std::hash::BuildHasher;
-
 use jovial_proto::Rejection;
 use jovial_proto::data::DataRequest;
-use jovial_proto::read::{HOT_READ_INTERVAL, ReadRequest};
+use jovial_proto::read::{HOT_READ_INTERVAL, ReadRequest, SpreadKey};
 use jovial_types::{GroupId, NodeId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 
 use super::Role;
 use crate::data::DataPlane;
@@ -60,14 +58,14 @@ impl DataPlane {
         let hot_until = self.read_routing.hot_until.get(&read.partition);
         let prefers_leader = read.needs_floor() && hot_until.is_none_or(|it| now.monotonic >= *it);
         let get_zone = |node| topology.get_node(node).map(|entry| &entry.zone);
-        let target = &read.query.targets[0];
+        let (key, seed) =
+            (SpreadKey::new(&read.query), u64::from(self.node.0) << 32 ^ caller.connection.0);
         let get_rank = |node: &NodeId| {
-            let key = (self.node, caller.connection, target.collection, &target.range.start);
             (
                 self.routes.is_slow(*node),
                 get_zone(*node) != get_zone(self.node),
                 prefers_leader && *node != leader,
-                FxBuildHasher.hash_one((key, node)),
+                key.rank_node(seed, *node),
             )
         };
         let replicas = self.get_target_replicas(read.partition).iter().copied();

@@ -50,7 +50,6 @@ impl<'a> Window<'a> {
         partition: &'a Partition,
         query: &Query,
         revealed_closed: Timestamp,
-        published: Timestamp,
     ) -> Result<Self, Rejection> {
         let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
         let (mut source_upper, mut revealed_upper) = (Timestamp::MAX, Timestamp::MAX);
@@ -63,8 +62,7 @@ impl<'a> Window<'a> {
                     let end = last.map_or(Timestamp::MAX, Timestamp::next);
                     source_upper = source_upper.min(state.source_upper).min(end);
                     if target.history_version.is_none() {
-                        revealed_upper =
-                            revealed_upper.min(published.next()).min(revealed_closed.next());
+                        revealed_upper = revealed_upper.min(revealed_closed.next());
                     }
                 }
                 CollectionKind::Table => {
@@ -148,18 +146,18 @@ impl<'a> Window<'a> {
 /// Returns `compacted` unless `version` is that of the collection, or is absent where the timeline
 /// vouches for the times `first..=last`: no other history of the name has answered or will answer there.
 fn check_history_version(
-    context: &ReplicaView<'_>,
+    view: &ReplicaView<'_>,
     id: CollectionId,
     state: &Collection,
     version: Option<u64>,
     (first, last): (Timestamp, Timestamp),
 ) -> Result<(), Error> {
     // After a restart, `current_timestamp` is far too low until the timeline has answered.
-    let present = context.current_timestamp.max(context.partition.closed());
+    let present = view.current_timestamp.max(view.partition.closed());
     // A read of a time that the source has not reached waits, since its writer may follow the timeline.
     let is_ahead = last > present + MAX_UNVERSIONED_LEAD && last < state.source_upper;
     let message = match version {
-        Some(version) if version == state.get_history_version(context.cluster_id, id) => {
+        Some(version) if version == state.get_history_version(view.cluster_id, id) => {
             return Ok(());
         }
         Some(version) => format!(
@@ -192,7 +190,7 @@ impl ReplicaView<'_> {
     ) -> Result<Step, Rejection> {
         let (Self { partition, revealed_closed, .. }, ReadRequest { time, query, .. }) =
             (self, request);
-        let window = Window::new(partition, query, *revealed_closed, self.published)?;
+        let window = Window::new(partition, query, *revealed_closed)?;
         let after = query.updates_after;
         let freshest = window.source_upper.min(window.revealed_upper).previous();
         let timestamp = match (*time, after) {

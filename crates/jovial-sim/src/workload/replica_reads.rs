@@ -1,0 +1,100 @@
+//! Reads and listens that stay on one node, whose replicas fall behind again and again while the
+//! timeline and its clients still reach it. Other processes move, drop and write the collections.
+
+use std::rc::Rc;
+use std::slice::from_ref;
+use std::time::Duration;
+
+use futures::future::{RemoteHandle, join_all};
+use jovial_check::history::KeyRange;
+use jovial_client::{CollectionKind, ReadTarget, ReadTime, Result};
+use jovial_proto::Role;
+use jovial_proto::control::DEFAULT_LEASE_DURATION;
+use jovial_types::NodeId;
+
+use super::listener;
+use super::process::{Fleet, Process};
+use super::reads::Contents;
+use super::writes::Writer;
+use crate::network::{MessageClass, MessageStall};
+use crate::scenario::Profile;
+
+const SEQUENCE_COUNT: usize = 3;
+const READ_INTERVAL: Duration = Duration::from_millis(25);
+const READ_TIMEOUT: Duration = Duration::from_millis(300);
+const COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const STALL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Reads through the handle that the process has cached, which may be that of a dropped collection.
+async fn read_collection(process: &Process, observer: &Process) -> Result<()> {
+    let (simulation, collection) = (&process.simulation, process.choose_collection(None).await?);
+    let published = simulation.world().environment.invariants.timeline.published;
+    let time = match (simulation.draw(0..6), collection.kind()) {
+        (0 | 1, CollectionKind::Table) => ReadTime::Latest,
+        (2, _) => ReadTime::Freshest,
+        (3, _) => ReadTime::At(process.draw_recent_timestamp()),
+        _ => ReadTime::At(published - simulation.draw_delay(READ_INTERVAL / 5)),
+    };
+    if collection.kind() == CollectionKind::Table || time == ReadTime::Freshest {
+        return process.read_snapshot(from_ref(&collection), time).await.map(drop);
+    }
+    // The checker takes a refusal for a since, but a source also refuses its gaps and its offsets.
+    let snapshot = process.client.read(&[ReadTarget::all(&collection)], time).await?;
+    let (timestamp, contents) = (snapshot.timestamp(), Contents::from_rows(snapshot.rows(0)));
+    process.record_contents(timestamp, KeyRange::ALL, [(collection.id(), &contents)]);
+    // A description by the reader itself would make its replica catch up.
+    if snapshot.history_version().is_none() {
+        let dropped_at = observer.client.describe_collection(&collection).await?.dropped_at;
+        assert!(
+            dropped_at.is_none_or(|dropped_at| timestamp <= dropped_at),
+            "a source was read after its drop: source={collection}, timestamp={timestamp}, dropped_at={dropped_at:?}"
+        );
+    }
+    Ok(())
+}
+
+async fn run_reads(process: &Process, observer: &Process) {
+    loop {
+        let _ =
+            tokio::time::timeout(READ_TIMEOUT, Box::pin(read_collection(process, observer))).await;
+        process.simulation.sleep_about(READ_INTERVAL).await;
+    }
+}
+
+/// Keeps the tables busy, so that leaders have entries in flight and listens are pushed.
+async fn run_commits(process: &Process) {
+    let lease = process.open_lease(DEFAULT_LEASE_DURATION).await;
+    let writer = Writer::new(process, &lease);
+    loop {
+        let _ = Box::pin(writer.commit_blind()).await;
+        process.simulation.sleep_about(COMMIT_INTERVAL).await;
+    }
+}
+
+async fn delay_entries(process: &Process, node: NodeId) {
+    let simulation = &process.simulation;
+    loop {
+        simulation.sleep_about(STALL_INTERVAL).await;
+        let until = simulation.now() + simulation.draw_delay(simulation.choose_millis(&[30, 100]));
+        let class = MessageClass::DataReplication;
+        let stall = MessageStall { class, from: None, to: Some(node), until };
+        simulation.world().environment.network.message_stalls.push(stall);
+    }
+}
+
+/// Starts the reader in a quarter of the seeds of `Profile::Store`.
+pub fn spawn_reader(fleet: &Rc<Fleet>, writer: &Rc<Process>) -> Vec<RemoteHandle<()>> {
+    let simulation = &fleet.simulation;
+    if simulation.scenario.profile != Profile::Store || !simulation.draw_bool(0.25) {
+        return Vec::new();
+    }
+    let nodes = Vec::from_iter(simulation.world().nodes.keys().copied());
+    let (node, fleet) = (simulation.choose(&nodes).expect("a cluster has nodes"), fleet.clone());
+    let read = writer.spawn_for_fault_phase(async move |writer| {
+        let reader = &fleet.start_process_at("reader", Role::Session, Some(node)).await;
+        let reads = join_all((0..SEQUENCE_COUNT).map(|_| run_reads(reader, writer)));
+        let listens = join_all((0..SEQUENCE_COUNT).map(|_| listener::run_listener(reader)));
+        futures::join!(reads, listens, delay_entries(reader, node));
+    });
+    vec![read, writer.spawn_for_fault_phase(run_commits)]
+}
