@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use jovial_sim::{IS_REPLAYABLE, Selection, Summary, run_seed};
+use jovial_sim::{IS_REPLAYABLE, Selection, Summary, run_modified_seed};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -25,6 +25,9 @@ struct Options {
     count: u64,
     #[command(flatten)]
     selection: Selection,
+    /// Replaces the drawn number of nodes. From 12 on, they have a grid and hubs.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(3..=64))]
+    node_count: Option<u32>,
     /// The number of threads.
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
@@ -90,10 +93,15 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
         }
         let seed = options.seed.wrapping_add(offset);
         CURRENT_SEED.set(Some(seed));
+        let run_once = || {
+            run_modified_seed(seed, options.selection, |scenario| {
+                scenario.node_count = options.node_count.unwrap_or(scenario.node_count)
+            })
+        };
         let run = || {
-            let summary = run_seed(seed, options.selection);
+            let summary = run_once();
             if options.check_replay {
-                let replayed_digest = run_seed(seed, options.selection).trace_digest;
+                let replayed_digest = run_once().trace_digest;
                 assert_eq!(summary.trace_digest, replayed_digest, "the seed does not replay");
             }
             summary

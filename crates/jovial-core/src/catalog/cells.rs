@@ -78,6 +78,14 @@ impl Cells {
     }
 }
 
+/// Divides all nodes. Those with no partition, such as dedicated voters, form cells of their own.
+pub fn list_cells(topology: &Topology) -> Vec<Vec<NodeId>> {
+    let replicas = BTreeSet::from_iter(topology.partitions().iter().flat_map(|it| &it.replicas));
+    let nodes = topology.nodes.iter().map(|entry| entry.id);
+    let (hosts, others): (Vec<_>, Vec<_>) = nodes.partition(|node| replicas.contains(node));
+    [divide_hosts(topology, &hosts), divide_hosts(topology, &others)].concat()
+}
+
 /// The number of partitions that each pair of nodes shares.
 struct Affinities(BTreeMap<(NodeId, NodeId), usize>);
 

@@ -48,7 +48,10 @@ impl FloorQueue {
         (origin, batch): (NodeId, Option<Batch>),
         waiter: Waiter,
     ) {
-        let ticket = if batch.is_some() { timeline.join_batch() } else { timeline.request_floor() };
+        let ticket = match batch {
+            Some(batch) => timeline.await_batch(batch),
+            None => timeline.request_floor(),
+        };
         let local_floor = timeline.get_local_floor();
         let queued = Queued { waiter, batch, ticket, local_floor, arrived_at: now };
         self.queues.entry(origin).or_default().push_back(queued);

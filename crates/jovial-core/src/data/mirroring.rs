@@ -49,9 +49,10 @@ impl DataPlane {
         deadline
     }
 
-    /// Chooses the replica that feeds each partition's frontiers.
+    /// Chooses the replica that feeds each partition's frontiers, and the timeline's hub.
     pub(super) fn follow_partitions(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
         let (published, mut messages) = (self.link.timeline().published(), Vec::new());
+        self.link.timeline_mut().select_hub(&self.routes);
         self.mirror.server.expire_subscriptions(now);
         let mut mirror = std::mem::take(&mut self.mirror);
         mirror.follow_partitions((now, published), self, &mut messages);
@@ -130,8 +131,11 @@ impl ReplicaDirectory for DataPlane {
                 round_trip / 2 + leader_delay
             } else {
                 let is_far = timeline.is_distant() && Some(node) != zone_replica;
-                OTHER_COLUMN_DELAY * u32::from(Some(node) != column_replica)
-                    + leader_delay * u32::from(is_far)
+                let is_in_column = match self.routes.grid().is_empty() {
+                    true => Some(node) == column_replica,
+                    false => self.routes.is_neighbor(node),
+                };
+                OTHER_COLUMN_DELAY * u32::from(!is_in_column) + leader_delay * u32::from(is_far)
             };
             Candidate { node, delay }
         };

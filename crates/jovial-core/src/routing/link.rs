@@ -30,6 +30,10 @@ pub struct Link {
     pub congested_at: Option<Duration>,
     /// The node through which large requests and replies avoid the congestion.
     pub overflow_hop: Option<NodeId>,
+    /// It has carried a message in transit since its latest loss was reported.
+    pub has_transit: bool,
+    /// Until then, messages for the peer do not pass through their intermediate node.
+    pub bypassed_until: Duration,
     /// As of the latest ping.
     request_bytes: usize,
 }
@@ -43,6 +47,8 @@ impl Link {
             origins: BTreeMap::new(),
             congested_at: None,
             overflow_hop: None,
+            has_transit: false,
+            bypassed_until: Duration::ZERO,
             request_bytes: 0,
         }
     }
@@ -53,6 +59,13 @@ impl Link {
 
     pub fn was_congested(&self, now: Duration) -> bool {
         self.congested_at.is_some_and(|congested_at| now < congested_at + CONGESTION_MEMORY)
+    }
+
+    /// Returns whether another path is better. Load that slows every link is no fault.
+    pub fn has_fault(&self, now: Duration) -> bool {
+        self.monitor.is_suspected()
+            || self.monitor.get_detour().is_some()
+            || self.was_congested(now)
     }
 
     /// Drops what nobody waits for any more. Returns the groups whose appends are congested.

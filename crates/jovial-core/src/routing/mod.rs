@@ -8,15 +8,19 @@
 //! replies also avoid a *congested* link. Raft's messages always take the direct link: a follower that
 //! is cut off from its leader only falls behind.
 //!
+//! In a large cluster, the data planes use only the links of a `grid` while those work: see `transit`.
+//!
 //! A message is never duplicated, and passes at most one other node.
 
 mod chunks;
 mod class;
+mod grid;
 mod link;
 mod link_monitor;
 mod send_queue;
 #[cfg(test)]
 mod tests;
+mod transit;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,11 +28,13 @@ use std::time::Duration;
 use jovial_link::{MAX_SMALL_MESSAGE_BYTES, RunningClock};
 use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::chunks::Chunk;
 pub(crate) use self::class::is_large_message;
 use self::class::{Channel, classify_message};
+use self::grid::Grid;
 use self::link::{CONGESTION_DELAY, Link};
 use self::link_monitor::{LinkMonitor, PING_INTERVAL};
 use crate::replica::NodeConfig;
@@ -60,13 +66,15 @@ pub enum RoutingMessage {
     },
     /// The sender may have lost messages between the recipient and this node, which may be the sender.
     Loss(NodeId),
+    /// The sender's link to this node has a fault, so the recipient should use its own.
+    Bypass(NodeId),
 }
 
 impl RoutingMessage {
     /// An envelope is not: a ping that takes a detour would be deferred twice in each direction.
     pub(crate) fn is_deferrable(&self) -> bool {
         match self {
-            Self::Ping(_) | Self::Pong(_) => true,
+            Self::Ping(_) | Self::Pong(_) | Self::Bypass(_) => true,
             Self::Marker { is_urgent, .. } | Self::Credit { is_urgent, .. } => !is_urgent,
             _ => false,
         }
@@ -79,7 +87,15 @@ pub struct Envelope {
     pub(crate) origin: NodeId,
     destination: NodeId,
     plane: PlaneKind,
+    /// It takes the ordinary path of the grid, and no detour.
+    is_in_transit: bool,
     pub(crate) message: PeerMessage,
+}
+
+impl Envelope {
+    fn new(origin: NodeId, destination: NodeId, plane: PlaneKind, message: PeerMessage) -> Self {
+        Self { origin, destination, plane, is_in_transit: false, message }
+    }
 }
 
 impl From<Envelope> for PeerMessage {
@@ -95,6 +111,11 @@ pub(crate) struct Routes {
     plane: PlaneKind,
     seed: u64,
     links: BTreeMap<NodeId, Link>,
+    grid: Grid,
+    /// That of `grid`.
+    topology_version: Option<u64>,
+    /// By destination, for those that are no neighbors.
+    intermediate_nodes: FxHashMap<NodeId, NodeId>,
     clock: RunningClock,
     /// Messages that may leave, in order.
     outgoing: Vec<Output>,
@@ -111,6 +132,9 @@ impl Routes {
             plane,
             seed: config.seed,
             links: BTreeMap::new(),
+            grid: Grid::default(),
+            topology_version: None,
+            intermediate_nodes: FxHashMap::default(),
             clock: RunningClock::new(PING_INTERVAL, now),
             outgoing: Vec::new(),
             losses: Vec::new(),
@@ -166,12 +190,14 @@ impl Routes {
                 if !is_bypassed {
                     self.record_connection_loss(node);
                 }
+                self.report_transit_loss(node);
                 None
             }
             Input::PeerDisconnected { node } => {
                 let now = self.clock.running_time();
                 if self.get_monitor(node).suspect(now) {
                     self.record_connection_loss(node);
+                    self.report_transit_loss(node);
                 }
                 Some(input)
             }
@@ -200,18 +226,16 @@ impl Routes {
     ) -> Option<Input> {
         let now = self.clock.running_time();
         match message {
+            RoutingMessage::Envelope(envelope) if envelope.is_in_transit => {
+                return self.handle_transit(via, envelope);
+            }
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
             RoutingMessage::Chunk(chunk) => {
                 let (plane, message) = self.get_link(from).0.reassembly.add_chunk(now, chunk)?;
                 if plane == self.plane {
                     return self.handle_input(Input::Peer { from, message });
                 }
-                self.pass_to_other_plane(Envelope {
-                    origin: from,
-                    destination: self.node,
-                    plane,
-                    message,
-                });
+                self.pass_to_other_plane(Envelope::new(from, self.node, plane, message));
             }
             RoutingMessage::Marker { position, is_urgent } => {
                 self.send_through(from, from, RoutingMessage::Credit { position, is_urgent })
@@ -221,6 +245,7 @@ impl Routes {
                 link.queue.handle_credit(now, position, outgoing);
             }
             RoutingMessage::Loss(node) => self.losses.push(node),
+            RoutingMessage::Bypass(node) => self.handle_bypass(node),
             RoutingMessage::Ping(sent_millis) => {
                 self.send_through(via, from, RoutingMessage::Pong(sent_millis))
             }
@@ -303,11 +328,13 @@ impl Routes {
         topology: &Topology,
         get_leader: impl Fn(GroupId) -> Option<NodeId>,
     ) -> Vec<NodeId> {
-        let (now, mut pings) = (self.clock.advance(now), Vec::new());
+        let (now, mut pings, mut timeouts) = (self.clock.advance(now), Vec::new(), Vec::new());
+        self.follow_topology(topology);
         for (node, link) in &mut self.links {
             if link.monitor.check_timeouts(now) {
                 tracing::debug!(peer = %node, plane = ?self.plane, "suspecting a link");
                 self.losses.push(*node);
+                timeouts.push(*node);
                 // The path that has timed out may be the one through `overflow_hop`.
                 (link.congested_at, link.overflow_hop) = (None, None);
             }
@@ -323,7 +350,9 @@ impl Routes {
                 link.queue.send_periodic_marker(now, &mut self.outgoing);
             }
         }
+        timeouts.into_iter().for_each(|peer| self.report_transit_loss(peer));
         for peer in pings {
+            self.announce_fault(peer);
             self.get_link(peer).0.overflow_hop = self.choose_overflow_hop(now, peer, topology);
             for via in self.list_ping_paths(now, peer, topology) {
                 self.send_through(via, peer, RoutingMessage::Ping(now.as_millis() as u64));
@@ -373,7 +402,7 @@ impl Routes {
     fn send_through(&mut self, via: NodeId, destination: NodeId, message: RoutingMessage) {
         let (mut message, plane) = (PeerMessage::Routing(message), self.plane);
         if via != destination {
-            message = Envelope { origin: self.node, destination, plane, message }.into();
+            message = Envelope::new(self.node, destination, plane, message).into();
         }
         self.outgoing.push(Output::Send { to: via, plane, message });
     }
@@ -383,9 +412,13 @@ impl Routes {
         let (now, origin, own_plane) = (self.clock.running_time(), self.node, self.plane);
         // Only the messages between data planes take their links.
         if (own_plane, plane) == (PlaneKind::Data, PlaneKind::Control) {
-            return self.pass_to_other_plane(Envelope { origin, destination, plane, message });
+            return self.pass_to_other_plane(Envelope::new(origin, destination, plane, message));
         }
         let class = classify_message(&message);
+        if let Some(via) = self.find_transit_node(destination, &message, class) {
+            let envelope = Envelope { origin, destination, plane, is_in_transit: true, message };
+            return self.send_in_transit(via, envelope.into(), class);
+        }
         let (link, outgoing) = self.get_link(destination);
         link.monitor.is_used = true;
         let mut via = link.monitor.get_detour();
@@ -398,7 +431,7 @@ impl Routes {
         let Some(via) = via.filter(|_| !matches!(message, PeerMessage::Replica(_))) else {
             return link.queue.send_message(now, (plane, message), class, outgoing);
         };
-        let message = Envelope { origin, destination, plane, message }.into();
+        let message = Envelope::new(origin, destination, plane, message).into();
         let (link, outgoing) = self.get_link(via);
         link.queue.send_message(now, (own_plane, message), class, outgoing);
     }

@@ -46,6 +46,8 @@ struct Network {
     unsent_replies: Vec<(u32, u32, usize)>,
     /// The size of each delivered reply, and the last hop that it took.
     replies: Vec<(usize, u32)>,
+    /// The sender and the recipient of each hop so far.
+    used_links: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Network {
@@ -66,6 +68,7 @@ impl Network {
             losses: BTreeSet::new(),
             unsent_replies: Vec::new(),
             replies: Vec::new(),
+            used_links: BTreeSet::new(),
         };
         (0..50).for_each(|_| drop(network.exchange_messages()));
         network
@@ -118,6 +121,7 @@ impl Network {
                 let micros = byte_count * 1_000_000 / (self.get_bytes_per_sec)(node.0, to.0);
                 let idle_at = self.idle_at.entry((node, to)).or_insert(self.now);
                 *idle_at = self.now.max(*idle_at) + Duration::from_micros(micros);
+                self.used_links.insert((node, to));
                 self.in_flight.push((*idle_at + delay, node, to, message));
             }
         }
@@ -406,4 +410,90 @@ fn answer_forwarded_data_request_when_its_link_closes() {
         &mut plane,
         Input::DataRequest { caller: CALLER, request, timeout: Duration::MAX },
     );
+}
+
+#[test]
+fn link_each_node_only_to_its_cell_and_its_column() {
+    for (node_count, zone_count, max_link_count) in
+        [(9, 3, 8), (12, 3, 8), (24, 3, 12), (24, 1, 12), (25, 2, 20), (26, 5, 16), (48, 3, 21)]
+    {
+        let mut network = Network::new(node_count, zone_count);
+        assert_eq!(network.exchange_messages(), []);
+        assert_eq!(network.losses, BTreeSet::new());
+        let count_links = |id| network.used_links.iter().filter(|it| it.0 == NodeId(id)).count();
+        let link_counts = Vec::from_iter((1..=node_count).map(count_links));
+        assert!(link_counts.iter().all(|it| *it <= max_link_count), "link_counts={link_counts:?}");
+    }
+}
+
+#[test]
+fn choose_one_intermediate_node_for_both_directions_that_crosses_zones_once() {
+    let (topology, mut path_counts) = (build_topology(24, 3), BTreeMap::<_, usize>::new());
+    let grid = super::Grid::new(&topology);
+    for (first, second) in grid.iter_nodes().flat_map(|a| grid.iter_nodes().map(move |b| (a, b))) {
+        let via = grid.find_intermediate_node(first, second);
+        assert_eq!(via, grid.find_intermediate_node(second, first));
+        if let Some(via) = via {
+            assert!([first.0 % 3, second.0 % 3].contains(&(via.0 % 3)));
+            assert_eq!(grid.find_intermediate_node(first, via), None);
+            *path_counts.entry(via).or_default() += 1;
+        }
+    }
+    assert!(path_counts.len() == 24 && path_counts.values().all(|it| *it <= 16), "{path_counts:?}");
+}
+
+#[test]
+fn report_every_loss_in_transit_to_both_ends_and_return_to_grid() {
+    let cuts: [fn(u32, u32) -> bool; 4] = [
+        |from, to| from == 8 || to == 8,
+        |from, to| from % 3 + to % 3 == 1,
+        |from, to| from % 3 == 1 && to % 3 == 2,
+        |from, to| from == 7 && to % 3 == 1,
+    ];
+    for (index, is_cut) in cuts.into_iter().enumerate() {
+        let mut network = Network::new(15, 3);
+        let grid_links = network.used_links.clone();
+        let [affected, _] = network.cut_links(is_cut);
+        assert!(!affected.is_empty(), "index={index}");
+        // A direct link that is first used now has a cold failure detector.
+        let [_, lost] = network.cut_links(is_cut);
+        assert!(lost.iter().all(|(from, to)| index == 0 && is_cut(from.0, to.0)), "lost={lost:?}");
+        for (from, to) in affected {
+            let is_reported = [(from, to), (to, from)].iter().all(|it| network.losses.contains(it));
+            assert!(is_reported, "index={index}, from={from}, to={to}");
+        }
+        (0..2).for_each(|_| drop(network.cut_links(|_, _| false)));
+        network.used_links.clear();
+        assert_eq!(network.exchange_messages(), []);
+        assert!(network.used_links.is_subset(&grid_links), "index={index}");
+    }
+}
+
+#[test]
+fn report_reset_of_either_connection_in_transit() {
+    for is_first_hop in [true, false] {
+        let mut network = Network::new(12, 3);
+        let find_path = |(from, to): (NodeId, NodeId)| {
+            Some([from, network.routes[0].grid.find_intermediate_node(from, to)?, to])
+        };
+        let [from, via, to] = network.list_pairs().into_iter().find_map(find_path).unwrap();
+        let (reporter, node) = if is_first_hop { (from, via) } else { (via, to) };
+        let input = Input::PeerMessagesLost { node };
+        network.routes[reporter.0 as usize - 1].filter_input(network.now, input);
+        (0..4).for_each(|_| network.step(&[]));
+        assert!(network.losses.contains(&(from, to)), "is_first_hop={is_first_hop}");
+        network.losses.clear();
+        assert_eq!((network.exchange_messages(), network.losses), (Vec::new(), BTreeSet::new()));
+    }
+}
+
+#[test]
+fn send_only_short_replies_in_transit() {
+    let mut network = Network::new(12, 3);
+    let find_path = |to: u32| Some((*network.routes[0].intermediate_nodes.get(&NodeId(to))?, to));
+    let (via, to) = (2..=12).find_map(find_path).unwrap();
+    network.unsent_replies.extend([(1, to, 100), (1, to, 20_000)]);
+    (0..30).for_each(|_| network.step(&[]));
+    network.replies.sort_unstable();
+    assert_eq!(network.replies, [(100, via.0), (20_000, 1)]);
 }

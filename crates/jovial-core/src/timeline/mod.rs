@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use client::MAX_UNSEEN_LEAD;
 pub use client::{FloorTicket, TimelineClient};
 
+use self::client::{HubRequest, HubSummary};
 use crate::PlaneKind;
 
 /// The timeline's state in the authority's log.
@@ -76,6 +77,8 @@ pub struct TimelineMessage {
     ceiling: Timestamp,
     request: Option<ReportRequest>,
     report: Option<Report>,
+    hub_request: Option<HubRequest>,
+    hub_summary: Option<HubSummary>,
     /// No request waits for the message, so it causes no write of its own.
     #[serde(skip)]
     is_deferrable: bool,
@@ -91,6 +94,8 @@ impl TimelineMessage {
 struct ReportRequest {
     /// The nodes that need a report, which may include the sender.
     recipients: Vec<NodeId>,
+    /// The batches of the sender's members, which the report must cover too.
+    relayed_batches: Vec<Batch>,
     /// A stamp will soon follow the report.
     precedes_stamp: bool,
     /// Asks for the final value of a sealing generation.

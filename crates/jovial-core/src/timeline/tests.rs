@@ -186,6 +186,16 @@ impl Network {
 
 #[test]
 fn read_every_published_value_under_faults() {
+    check_reads_under_faults(false);
+}
+
+/// Nodes choose any hub, or none, as they do while their topologies and generations differ.
+#[test]
+fn read_every_published_value_through_hubs_under_faults() {
+    check_reads_under_faults(true);
+}
+
+fn check_reads_under_faults(has_hubs: bool) {
     let (mut read_count, mut generation_count) = (0, 0);
     for seed in 0..60 {
         let mut network = Network::new(seed, 6, if seed % 2 == 0 { 3 } else { 5 });
@@ -207,7 +217,15 @@ fn read_every_published_value_under_faults() {
                 2..6 => {
                     network.config.ceiling = network.config.ceiling + Duration::from_millis(500)
                 }
+                6..12 if has_hubs => {
+                    let hub = network.random.random_range(0..7);
+                    network.nodes[node].client.set_hub((hub < 6).then_some(NodeId(hub)));
+                }
                 6..30 => network.deliver_config(node),
+                30..50 if has_hubs => {
+                    let timestamp = network.get_timestamp(node);
+                    network.nodes[node].client.publish_stamp(timestamp, &[]);
+                }
                 30..65 => {
                     let timestamp = network.get_timestamp(node);
                     network.nodes[node].client.request_publish(timestamp);
@@ -217,8 +235,10 @@ fn read_every_published_value_under_faults() {
                     let is_forwarded = action % 2 == 0 && gateway != node;
                     let batch = is_forwarded.then(|| network.forward_request(gateway, node));
                     let client = &mut network.nodes[node].client;
-                    let ticket =
-                        if is_forwarded { client.join_batch() } else { client.request_floor() };
+                    let ticket = match batch {
+                        Some(batch) => client.await_batch(batch),
+                        None => client.request_floor(),
+                    };
                     reads.push((node, batch, ticket, client.get_local_floor(), published));
                 }
             }
@@ -240,6 +260,62 @@ fn read_every_published_value_under_faults() {
         generation_count += network.config.generation - 1;
     }
     assert!(read_count > 50_000 && generation_count > 200, "{read_count}, {generation_count}");
+}
+
+/// Returns 5 replicas and 20 members, where node `index` has the hub `index % 5`.
+fn create_network_with_hubs() -> Network {
+    let mut network = Network::new(1, 25, 5);
+    for (node, index) in network.nodes.iter_mut().zip(0..) {
+        node.client.set_hub(Some(NodeId(index % 5)));
+    }
+    network
+}
+
+#[test]
+fn witness_and_publish_in_four_hops_between_members_and_their_hubs_only() {
+    for (gateway, leader, follower) in [(5, 11, 17), (5, 10, 15), (9, 13, 4), (0, 8, 9), (6, 2, 7)]
+    {
+        let mut network = create_network_with_hubs();
+        let run_hops = |network: &mut Network, hop_count| {
+            for _ in 0..hop_count {
+                for (from, to, ..) in &network.messages {
+                    let is_allowed =
+                        from.0.max(to.0) < 5 || from.0.max(to.0) % 5 == from.0.min(to.0);
+                    assert!(is_allowed, "from={from}, to={to}");
+                }
+                network.step(STEP);
+            }
+        };
+        let batch = network.forward_request(gateway, leader);
+        let ticket = network.nodes[leader].client.await_batch(batch);
+        run_hops(&mut network, 4);
+        assert!(network.nodes[leader].client.is_witnessed(Some(&batch), ticket), "leader={leader}");
+        let stamp = network.get_timestamp(leader);
+        network.nodes[leader].client.publish_stamp(stamp, &[]);
+        run_hops(&mut network, 3);
+        network.nodes[follower].client.request_publish(stamp);
+        run_hops(&mut network, 3);
+        assert!([leader, follower].iter().all(|it| network.nodes[*it].client.published() >= stamp));
+    }
+}
+
+#[test]
+fn share_one_request_of_hub_among_its_members() {
+    let count_messages = |members: &[usize]| {
+        let mut network = create_network_with_hubs();
+        network.sent_count = 0;
+        members.iter().for_each(|member| _ = network.nodes[*member].client.request_floor());
+        network.read_floor(members[0]);
+        network.sent_count - 2 * members.len()
+    };
+    assert_eq!(count_messages(&[5, 10, 15, 20]), count_messages(&[5]));
+}
+
+#[test]
+fn ask_replicas_while_hub_is_paused() {
+    let mut network = create_network_with_hubs();
+    network.paused.insert(0);
+    assert!(network.read_floor(5).1 < Duration::from_millis(30));
 }
 
 #[test]

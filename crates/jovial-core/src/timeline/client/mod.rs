@@ -4,12 +4,18 @@
 //! Otherwise a node asks just enough replicas for a majority, and all of them once that is overdue.
 //! Where replicas are *distant*, a lost round trip costs more than packets do. There a node asks
 //! all at once, and they go on reporting their clocks, so that a stamp is published as it arrives.
+//!
+//! In a large cluster, a node that is no replica asks its `hub` instead.
+
+mod hub;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_types::{NodeId, Timestamp};
 
+use self::hub::HubState;
+pub(super) use self::hub::{HubRequest, HubSummary};
 use super::clock::Clock;
 use super::replica::TimelineReplica;
 use super::view::TimelineView;
@@ -45,11 +51,20 @@ struct Peer {
     /// Other origins' batches that it has to be told of.
     owed_batches: Vec<Batch>,
     request: Option<ReportRequest>,
+    hub_request: Option<HubRequest>,
+    hub_summary: Option<HubSummary>,
     is_report_due: bool,
     /// It gets reports at intervals until then.
     reported_until: Monotonic,
     /// The own batch, the value and its batch in the latest message, and when that was sent.
     sent: ((u64, Timestamp, Option<Batch>), Monotonic),
+}
+
+impl Peer {
+    fn owe_batch(&mut self, batch: Batch) {
+        self.owed_batches.retain(|owed| owed.node != batch.node);
+        self.owed_batches.push(batch);
+    }
 }
 
 /// The oldest request that is not satisfied, or a later one.
@@ -89,6 +104,7 @@ pub struct TimelineClient {
     peers: BTreeMap<NodeId, Peer>,
     /// The highest `Peer::reported_until`.
     reporting_until: Monotonic,
+    hub: HubState,
 }
 
 fn add_distinct(nodes: &mut Vec<NodeId>, node: NodeId) {
@@ -118,6 +134,7 @@ impl TimelineClient {
             broadcast_at: None,
             peers: BTreeMap::new(),
             reporting_until: Monotonic::ZERO,
+            hub: HubState::default(),
         }
     }
 
@@ -149,13 +166,18 @@ impl TimelineClient {
     /// Returns the batch of a request that is forwarded to `leader`, and has a majority report to that
     /// node. The request must leave after the next `poll`, which closes the batch.
     pub(crate) fn witness_request(&mut self, leader: NodeId) -> Batch {
-        add_distinct(&mut self.forwarded_to, leader);
+        match self.hub.node {
+            Some(_) => self.hub.request.has_new_batch = true,
+            None => add_distinct(&mut self.forwarded_to, leader),
+        }
         Batch { number: self.join_batch().0, ..self.batch }
     }
 
     /// Returns whether `floor` is valid for a request of `batch` that got `ticket` on its arrival.
     pub(crate) fn is_witnessed(&self, batch: Option<&Batch>, ticket: FloorTicket) -> bool {
-        batch.map_or(self.completed_floor() >= ticket, |it| self.view.is_witnessed(it, ticket.0))
+        batch.map_or(self.completed_floor() >= ticket, |it| {
+            self.view.is_witnessed(it, ticket.0) || self.hub.is_witnessed(it)
+        })
     }
 
     pub fn completed_floor(&self) -> FloorTicket {
@@ -196,7 +218,10 @@ impl TimelineClient {
         let nodes = followers.iter().chain([&self.batch.node]);
         if nodes.filter(|node| self.view.is_replica(**node)).count() < self.view.get_majority() {
             self.request_publish(stamp);
-            followers.iter().for_each(|follower| add_distinct(&mut self.also_waiting, *follower));
+            match self.hub.node {
+                Some(_) => self.hub.request.has_new_stamp = true,
+                None => followers.iter().for_each(|it| add_distinct(&mut self.also_waiting, *it)),
+            }
         }
     }
 
@@ -239,7 +264,9 @@ impl TimelineClient {
 
     /// Returns how long reports may take before every replica is asked.
     pub(crate) fn get_hedge_timeout(&self) -> Duration {
-        (self.get_round_trip() * 2).max(MIN_HEDGE_TIMEOUT)
+        // The way through a hub has twice the hops.
+        let factor = if self.get_remote_hub().is_some() { 2 } else { 1 };
+        (self.get_round_trip() * 2).max(MIN_HEDGE_TIMEOUT) * factor
     }
 
     pub(crate) fn is_distant(&self) -> bool {
@@ -336,6 +363,7 @@ impl TimelineClient {
         if let Some(request) = &message.request {
             self.schedule_reports(now.monotonic, message.batch, request);
         }
+        self.handle_hub_message(now, from, message);
     }
 
     fn schedule_reports(&mut self, now: Monotonic, batch: Batch, request: &ReportRequest) {
@@ -343,9 +371,9 @@ impl TimelineClient {
             let peer = self.peers.entry(*recipient).or_default();
             peer.is_report_due = true;
             if *recipient != batch.node {
-                peer.owed_batches.retain(|owed| owed.node != batch.node);
-                peer.owed_batches.push(batch);
+                peer.owe_batch(batch);
             }
+            request.relayed_batches.iter().for_each(|batch| peer.owe_batch(*batch));
         }
         // With three replicas, a follower's value and its leader's are a majority.
         if request.precedes_stamp && self.view.get_majority() > 2 && self.is_distant() {
@@ -416,10 +444,17 @@ impl TimelineClient {
         if now.monotonic < self.reporting_until {
             self.proposed_value = self.proposed_value.max(self.get_clock(now).min(self.ceiling));
         }
+        let relayed_batches = self.begin_relay();
         let awaited_value = self.awaited_value.min(self.ceiling.previous());
         self.batch.number += u64::from(std::mem::take(&mut self.has_open_batch));
         self.count_local_replica(now, is_broadcast_due);
-        self.request_reports(now.monotonic, awaited_value, is_broadcast_due);
+        let hub = self.get_remote_hub();
+        if is_broadcast_due || hub.is_none() {
+            self.request_reports(now.monotonic, awaited_value, is_broadcast_due, &relayed_batches);
+        }
+        if let Some(hub) = hub {
+            self.request_from_hub(hub, awaited_value);
+        }
         for leader in std::mem::take(&mut self.forwarded_to) {
             self.request_witnesses(now.monotonic, leader);
         }
@@ -477,7 +512,13 @@ impl TimelineClient {
     }
 
     /// Asks for the reports that this node's own callers lack.
-    fn request_reports(&mut self, now: Monotonic, awaited_value: Timestamp, is_broadcast: bool) {
+    fn request_reports(
+        &mut self,
+        now: Monotonic,
+        awaited_value: Timestamp,
+        is_broadcast: bool,
+        relayed_batches: &[Batch],
+    ) {
         let needs_floor = self.awaited_number > self.view.witnessed_number;
         let also_waiting = std::mem::take(&mut self.also_waiting);
         if !is_broadcast && !needs_floor && awaited_value <= self.view.published {
@@ -510,6 +551,7 @@ impl TimelineClient {
             for recipient in also_waiting.iter().chain([&self.batch.node]) {
                 add_distinct(&mut request.recipients, *recipient);
             }
+            request.relayed_batches.extend(relayed_batches);
             request.precedes_stamp |= needs_floor;
             request.is_seal = self.is_sealer;
         }
@@ -546,6 +588,8 @@ impl TimelineClient {
             ceiling: self.ceiling,
             request: None,
             report,
+            hub_request: None,
+            hub_summary: None,
             is_deferrable: false,
         }
     }
@@ -556,11 +600,18 @@ impl TimelineClient {
         if self.view.replicas.is_empty() {
             return now.monotonic + PROBE_INTERVAL;
         }
-        let mut addressed = Vec::new();
+        self.answer_members(now.monotonic);
+        let (mut addressed, node) = (Vec::new(), self.batch.node);
+        // A report needs a replica at one end. With hubs, it is awaited only between two.
+        let needs_report = |to| match self.hub.node {
+            Some(_) => self.view.is_replica(node) && self.view.is_replica(to),
+            None => self.view.is_replica(node) || self.view.is_replica(to),
+        };
         for output in outputs.iter().filter(|_| self.plane == PlaneKind::Data) {
             if let Output::Send { to, plane: PlaneKind::Data, .. } = output
                 && *to != self.batch.node
                 && !addressed.contains(to)
+                && needs_report(*to)
             {
                 addressed.push(*to);
                 self.peers.entry(*to).or_default();
@@ -573,6 +624,8 @@ impl TimelineClient {
         for (node, peer) in &mut self.peers {
             let is_reporting = now.monotonic < peer.reported_until;
             let is_urgent = peer.request.is_some()
+                || peer.hub_request.is_some()
+                || peer.hub_summary.is_some()
                 || std::mem::take(&mut peer.is_report_due)
                 || is_reporting && now.monotonic >= peer.sent.1 + interval;
             let state = (self.batch.number, template.value, peer.batch);
@@ -583,8 +636,15 @@ impl TimelineClient {
                     Report { batches: batches.collect(), ..report }
                 });
                 let (request, is_deferrable) = (peer.request.take(), !is_urgent);
-                let message =
-                    TimelineMessage { request, report, is_deferrable, ..template.clone() };
+                let (hub_request, hub_summary) = (peer.hub_request.take(), peer.hub_summary.take());
+                let message = TimelineMessage {
+                    request,
+                    report,
+                    hub_request,
+                    hub_summary,
+                    is_deferrable,
+                    ..template.clone()
+                };
                 let message = PeerMessage::Timeline(message);
                 outputs.push(Output::Send { to: *node, plane: PlaneKind::Data, message });
                 (peer.sent, peer.is_report_due) = ((state, now.monotonic), false);

@@ -1,0 +1,138 @@
+//! Sends short messages between data planes over the links of the grid, so that they share packets.
+//!
+//! A message for a node that is no neighbor is in *transit* through their intermediate node. That path is
+//! used only while both of its links are free of faults. Otherwise the two ends *bypass* it and use their
+//! direct link, with its pings and detours. A fault therefore costs links, but has no other rules.
+
+use std::time::Duration;
+
+use jovial_link::MAX_SMALL_MESSAGE_BYTES;
+use jovial_proto::control::Topology;
+use jovial_types::NodeId;
+
+use super::class::{Channel, classify_message};
+use super::{Envelope, Grid, Routes, RoutingMessage};
+use crate::{Input, PeerMessage, PlaneKind};
+
+/// How long a `Bypass` counts. It is repeated with each ping of the faulty link.
+const BYPASS_DURATION: Duration = Duration::from_secs(1);
+
+impl Routes {
+    pub fn grid(&self) -> &Grid {
+        &self.grid
+    }
+
+    /// A control plane has little traffic, and its grid stays empty.
+    pub(super) fn follow_topology(&mut self, topology: &Topology) {
+        if self.plane == PlaneKind::Data
+            && self.topology_version.replace(topology.version) != Some(topology.version)
+        {
+            self.grid = Grid::new(topology);
+            let find_hop = |node| Some((node, self.grid.find_intermediate_node(self.node, node)?));
+            self.intermediate_nodes = self.grid.iter_nodes().filter_map(find_hop).collect();
+        }
+    }
+
+    /// Returns whether the grid has a link to `node`, or there is no grid.
+    pub fn is_neighbor(&self, node: NodeId) -> bool {
+        !self.intermediate_nodes.contains_key(&node)
+    }
+
+    pub fn has_link_fault(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.has_fault(self.clock.running_time()))
+    }
+
+    /// Returns the node that takes `message` to `destination`, or `None` if it takes the direct link or
+    /// a detour. A large message fills its own packets, and the other channels must stay in order.
+    pub(super) fn find_transit_node(
+        &self,
+        destination: NodeId,
+        message: &PeerMessage,
+        class: Option<(Channel, usize)>,
+    ) -> Option<NodeId> {
+        let (via, now) = (*self.intermediate_nodes.get(&destination)?, self.clock.running_time());
+        let is_short =
+            matches!(class, None | Some((Channel::Requests(_), ..=MAX_SMALL_MESSAGE_BYTES)));
+        let is_bypassed = (self.links.get(&destination))
+            .is_some_and(|link| now < link.bypassed_until || link.has_fault(now));
+        let is_raft = matches!(message, PeerMessage::Replica(_));
+        (is_short && !is_raft && !is_bypassed && !self.has_link_fault(via)).then_some(via)
+    }
+
+    pub(super) fn send_in_transit(
+        &mut self,
+        hop: NodeId,
+        message: PeerMessage,
+        class: Option<(Channel, usize)>,
+    ) {
+        let (now, plane) = (self.clock.running_time(), self.plane);
+        let (link, outgoing) = self.get_link(hop);
+        (link.monitor.is_used, link.has_transit) = (true, true);
+        link.queue.send_message(now, (plane, message), class, outgoing);
+    }
+
+    /// Returns the input for the plane, if this node is the destination. `via` is the previous hop.
+    pub(super) fn handle_transit(&mut self, via: NodeId, envelope: Box<Envelope>) -> Option<Input> {
+        self.get_link(via).0.has_transit = true;
+        if envelope.destination != self.node {
+            self.pass_in_transit(envelope);
+            return None;
+        }
+        self.handle_input(Input::Peer { from: envelope.origin, message: envelope.message })
+    }
+
+    fn pass_in_transit(&mut self, envelope: Box<Envelope>) {
+        let Envelope { origin, destination, .. } = *envelope;
+        if self.has_link_fault(destination) {
+            self.send_through(origin, origin, RoutingMessage::Bypass(destination));
+        }
+        if self.is_suspected(destination) {
+            return self.send_through(origin, origin, RoutingMessage::Loss(destination));
+        }
+        let message = PeerMessage::Routing(RoutingMessage::Envelope(envelope));
+        let class = classify_message(&message);
+        self.send_in_transit(destination, message, class);
+    }
+
+    pub(super) fn handle_bypass(&mut self, node: NodeId) {
+        let bypassed_until = self.clock.running_time() + BYPASS_DURATION;
+        self.get_link(node).0.bypassed_until = bypassed_until;
+    }
+
+    /// Lists the nodes that reach `node` through this one.
+    fn list_transit_peers(&self, node: NodeId) -> Vec<NodeId> {
+        let is_peer =
+            |peer: &NodeId| self.grid.find_intermediate_node(*peer, node) == Some(self.node);
+        self.grid.iter_nodes().filter(is_peer).collect()
+    }
+
+    /// If the link to `node` has a fault, tells the nodes whose messages it would carry.
+    pub(super) fn announce_fault(&mut self, node: NodeId) {
+        if self.has_link_fault(node) {
+            for peer in self.list_transit_peers(node) {
+                if !self.is_suspected(peer) {
+                    self.send_through(peer, peer, RoutingMessage::Bypass(node));
+                }
+            }
+        }
+    }
+
+    /// Tells the ends of each path that has the link to `node`, which may have lost messages.
+    pub(super) fn report_transit_loss(&mut self, node: NodeId) {
+        if !self.links.get_mut(&node).is_some_and(|link| std::mem::take(&mut link.has_transit)) {
+            return;
+        }
+        self.announce_fault(node);
+        for peer in self.list_transit_peers(node) {
+            self.send_through(peer, peer, RoutingMessage::Loss(node));
+        }
+        let is_affected = |peer: &NodeId| self.intermediate_nodes.get(peer) == Some(&node);
+        for peer in Vec::from_iter(self.grid.iter_nodes().filter(is_affected)) {
+            self.losses.push(peer);
+            // The peer may not have noticed, if `node` is frozen. This notice is not worth another one.
+            let loss = PeerMessage::Routing(RoutingMessage::Loss(self.node));
+            self.route_message(peer, self.plane, loss);
+            self.get_link(node).0.has_transit = false;
+        }
+    }
+}
