@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use jovial_sim::{IS_REPLAYABLE, Selection, Summary, run_modified_seed};
+use jovial_sim::{IS_REPLAYABLE, Profile, Selection, Summary, run_modified_seed};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -25,7 +25,8 @@ struct Options {
     count: u64,
     #[command(flatten)]
     selection: Selection,
-    /// Replaces the drawn number of nodes. From 12 on, they have a grid and hubs.
+    /// Replaces the drawn number of nodes, except where the profile needs its own.
+    /// From 12 on, they have a grid and hubs.
     #[arg(long, value_parser = clap::value_parser!(u32).range(3..=64))]
     node_count: Option<u32>,
     /// The number of threads.
@@ -95,7 +96,9 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
         CURRENT_SEED.set(Some(seed));
         let run_once = || {
             run_modified_seed(seed, options.selection, |scenario| {
-                scenario.node_count = options.node_count.unwrap_or(scenario.node_count)
+                if !matches!(scenario.profile, Profile::Recovery | Profile::Burst) {
+                    scenario.node_count = options.node_count.unwrap_or(scenario.node_count);
+                }
             })
         };
         let run = || {
