@@ -77,8 +77,8 @@ pub struct TimelineMessage {
     ceiling: Timestamp,
     request: Option<ReportRequest>,
     report: Option<Report>,
-    hub_request: Option<HubRequest>,
-    hub_summary: Option<HubSummary>,
+    hub_request: Option<Box<HubRequest>>,
+    hub_summary: Option<Box<HubSummary>>,
     /// No request waits for the message, so it causes no write of its own.
     #[serde(skip)]
     is_deferrable: bool,

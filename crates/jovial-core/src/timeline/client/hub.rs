@@ -111,7 +111,10 @@ impl TimelineClient {
         if let Some(request) = &message.hub_request {
             self.add_member_request(now.monotonic, (from, message.batch), request);
         }
-        let Some(HubSummary { floor, published, witnessed }) = &message.hub_summary else { return };
+        let Some(HubSummary { floor, published, witnessed }) = message.hub_summary.as_deref()
+        else {
+            return;
+        };
         self.view.raise_floor(*floor);
         self.view.published = self.view.published.max(*published);
         for batch in witnessed {
@@ -209,7 +212,7 @@ impl TimelineClient {
             if !witnessed.is_empty() || values.len() < value_count {
                 let summary =
                     HubSummary { floor: view.floor, published: view.published, witnessed };
-                peers.entry(*member).or_default().hub_summary = Some(summary);
+                peers.entry(*member).or_default().hub_summary = Some(Box::new(summary));
             }
             !batches.is_empty() || !values.is_empty()
         });

@@ -51,8 +51,8 @@ struct Peer {
     /// Other origins' batches that it has to be told of.
     owed_batches: Vec<Batch>,
     request: Option<ReportRequest>,
-    hub_request: Option<HubRequest>,
-    hub_summary: Option<HubSummary>,
+    hub_request: Option<Box<HubRequest>>,
+    hub_summary: Option<Box<HubSummary>>,
     is_report_due: bool,
     /// It gets reports at intervals until then.
     reported_until: Monotonic,
