@@ -65,9 +65,19 @@ struct Answer {
 async fn choose_earlier_answer(process: &Process) -> Result<Option<Answer>> {
     let collection = process.choose_collection(None).await?;
     let answers = process.fleet.answers.borrow();
-    let range = answers
-        .range((collection.id(), Timestamp::MIN, 0)..=(collection.id(), Timestamp::MAX, u64::MAX));
-    let answer = process.simulation.choose(&Vec::from_iter(range));
+    let list_answers = |end| {
+        Vec::from_iter(
+            answers.range((collection.id(), Timestamp::MIN, 0)..=(collection.id(), end, u64::MAX)),
+        )
+    };
+    // Answers at offsets are few beside those on the timeline.
+    let at_offsets = list_answers(Timestamp::TIMELINE_START.previous());
+    let prefers_offset = !at_offsets.is_empty() && process.simulation.draw_bool(0.7);
+    let answer = process.simulation.choose(&if prefers_offset {
+        at_offsets
+    } else {
+        list_answers(Timestamp::MAX)
+    });
     Ok(answer.map(|(&(_, timestamp, history_version), contents)| Answer {
         collection,
         timestamp,
