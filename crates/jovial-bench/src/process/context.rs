@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
-use jovial_client::{Client, Collection, Error, Lease};
+use jovial_client::{Client, Collection, Error, ErrorKind, Lease};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use tokio::sync::{mpsc, watch};
@@ -17,7 +17,7 @@ use crate::protocol::{Assignment, Notice, Progress, RunSettings, Stage};
 use crate::record::{Schedule, Slot};
 use crate::workload::Workload;
 
-/// The most failures that one process logs.
+/// The most failures of one kind that a process logs.
 const MAX_LOGGED_FAILURES: u64 = 20;
 
 pub struct Context {
@@ -40,7 +40,7 @@ pub struct Context {
 struct Output {
     measurements: MeasurementWriter,
     progress: Progress,
-    failure_count: u64,
+    failure_counts: rustc_hash::FxHashMap<ErrorKind, u64>,
 }
 
 /// Resolved collections, by their number in the layout.
@@ -64,7 +64,11 @@ impl Context {
     ) -> Result<&'static Self> {
         let path = settings.output_directory.join(format!("{name}.{FILE_EXTENSION}"));
         let measurements = MeasurementWriter::create(&path)?;
-        let output = Output { measurements, progress: Progress::default(), failure_count: 0 };
+        let output = Output {
+            measurements,
+            progress: Progress::default(),
+            failure_counts: Default::default(),
+        };
         Ok(Box::leak(Box::new(Self {
             layout: Layout::new(&settings.workload),
             history: History::create(&settings, &name)?,
@@ -177,8 +181,9 @@ impl Context {
     pub fn log_failure(&self, operation: &dyn std::fmt::Debug, error: &Error) {
         let mut output = self.output.lock();
         output.progress.failures += 1;
-        output.failure_count += 1;
-        if output.failure_count <= MAX_LOGGED_FAILURES {
+        let failure_count = output.failure_counts.entry(error.kind).or_default();
+        *failure_count += 1;
+        if *failure_count <= MAX_LOGGED_FAILURES {
             tracing::warn!(?operation, %error, "operation failed");
         }
     }
