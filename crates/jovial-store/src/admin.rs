@@ -213,8 +213,13 @@ fn get_highest_timestamp(plane: &mut DataPlane) -> Timestamp {
 /// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.
 fn describe_log_backlog(plane: &mut DataPlane) -> Option<String> {
     let mut partitions = plane.list_partition_stats().into_iter().map(|stats| stats.partition);
-    let partition = partitions.find(|partition| plane.replicas().is_backlogged(*partition))?;
-    Some(format!("the log of partition {partition} is growing faster than it is stored"))
+    let replicas = plane.replicas();
+    match partitions.find(|partition| replicas.is_backlogged(*partition)) {
+        Some(id) => Some(format!("the log of partition {id} is growing faster than it is stored")),
+        None => replicas.is_near_backlog().then(|| {
+            "its logs are growing faster than they are stored, so only small writes pass".into()
+        }),
+    }
 }
 
 fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {

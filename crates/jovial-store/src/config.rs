@@ -29,8 +29,8 @@ pub struct StoreConfig {
     pub zone: String,
     /// A directory on a memory file system that outlives the process and not the machine's boot.
     pub marker_dir: PathBuf,
-    /// The resident memory of the process. Caches, memtables, Raft logs, requests and responses get
-    /// fixed shares. Replicated state, connections and the allocator use the rest, without a budget.
+    /// The resident memory of the process. Caches, memtables, Raft logs, requests, responses and
+    /// collections have at most a share each, and logs and memtables give way near the limit.
     pub memory_limit: ByteSize,
     /// The bytes per second of all outgoing snapshots together.
     pub snapshot_rate: ByteSize,

@@ -63,7 +63,8 @@ pub fn get_unfit_reason(member: &Member) -> Option<String> {
 async fn has_backlog(member: &Member) -> bool {
     let groups: Vec<_> = member.topology.borrow().groups.iter().map(|it| it.group).collect();
     let has_full_log = member.planes.inspect(move |plane: &mut DataPlane| {
-        groups.into_iter().any(|group| plane.replicas().is_backlogged(group))
+        let replicas = plane.replicas();
+        replicas.is_near_backlog() || groups.into_iter().any(|group| replicas.is_backlogged(group))
     });
     has_full_log.await || member.engine.write_pressure() == Some(WritePressure::FlushBacklog)
 }

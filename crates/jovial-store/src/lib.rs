@@ -33,6 +33,7 @@ mod load;
 mod log_writer;
 mod mailbox;
 mod member;
+mod memory;
 mod node;
 mod offload;
 mod paced_stream;

@@ -27,6 +27,7 @@ use crate::frontier::{FrontierDriver, FrontierEvent};
 use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
+use crate::memory::monitor_memory;
 use crate::node::Node;
 use crate::offload::run_offloadable;
 use crate::plane::{PlaneDriver, PlaneMailboxes};
@@ -119,6 +120,7 @@ impl Member {
             ));
         })?;
         tokio::spawn(measure_load(member.clone()));
+        tokio::spawn(monitor_memory(member.planes.clone(), node.config.memory_limit.0));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 

@@ -21,6 +21,7 @@ use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
 };
+use crate::gateway::CollectionMemory;
 use crate::{Caller, Monotonic, Now};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -70,6 +71,7 @@ pub(crate) struct CatalogLeader {
     /// The latest snapshot, which the nodes share when they start together.
     snapshot: Option<Arc<CatalogDelta>>,
     health: ClusterHealth,
+    memory: CollectionMemory,
     leader_hints: Vec<(GroupId, NodeId)>,
     reports: CollectionReports,
     balancer: Balancer,
@@ -79,7 +81,7 @@ pub(crate) struct CatalogLeader {
 }
 
 impl CatalogLeader {
-    pub fn new(now: Now, term: u64, rebuild_delay: Duration) -> Self {
+    pub fn new(now: Now, term: u64, rebuild_delay: Duration, memory: CollectionMemory) -> Self {
         Self {
             term,
             proposed: VecDeque::new(),
@@ -91,12 +93,20 @@ impl CatalogLeader {
             pushed_version: 0,
             snapshot: None,
             health: ClusterHealth::new(rebuild_delay),
+            memory,
             leader_hints: Vec::new(),
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             maintain_at: now.monotonic,
             aged_at: now.monotonic,
         }
+    }
+
+    /// Refuses new collections that would take more memory than a node has for them.
+    fn check_memory(&mut self, view: &CatalogView, mutation: &CatalogMutation) -> Result<()> {
+        let names = list_new_names(view, mutation);
+        let proposed_weight: usize = self.proposed.iter().flatten().map(|it| it.weight - 1).sum();
+        self.memory.check_names(view, names, proposed_weight * COLLECTIONS_PER_WEIGHT)
     }
 
     /// Answers everything that is pending, after the loss of leadership.
@@ -152,6 +162,9 @@ impl CatalogLeader {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
             CatalogRequest::Mutate { token, mutation } => {
+                if let Err(error) = self.check_memory(&state.view, &mutation) {
+                    return context.reply(caller, Err(error));
+                }
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 // The time that has passed so far must not count against a new time to live.
                 if let CatalogMutation::CreateSavepoint { .. }
@@ -445,14 +458,25 @@ fn list_lagging_replicas(context: &Context) -> Vec<u32> {
 /// Returns whether `mutation` would give a collection or a node a new id.
 fn issues_ids(view: &CatalogView, mutation: &CatalogMutation) -> bool {
     match mutation {
+        CatalogMutation::RegisterNode(node) => view.topology().find_node(&node.address).is_none(),
+        _ => list_new_names(view, mutation).next().is_some(),
+    }
+}
+
+/// Lists the names that `mutation` creates, and that `view` lacks.
+fn list_new_names<'a>(
+    view: &CatalogView,
+    mutation: &'a CatalogMutation,
+) -> impl Iterator<Item = &'a str> {
+    let collections = match mutation {
         CatalogMutation::CreateCollections { collections, .. }
         | CatalogMutation::CreateHiddenCollections(collections)
         | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
-            collections.iter().any(|new| view.find_collection(&new.name).is_none())
+            &collections[..]
         }
-        CatalogMutation::RegisterNode(node) => view.topology().find_node(&node.address).is_none(),
-        _ => false,
-    }
+        _ => &[],
+    };
+    collections.iter().map(|new| &*new.name).filter(|name| view.find_collection(name).is_none())
 }
 
 /// Returns the first action after a forced quorum or a vouch.

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{Context, ControlMessage, Stored};
 use crate::authority::{AuthorityLeader, AuthorityState, PauseDetector, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
-use crate::gateway::{AdmissionLimits, ControlForward, ControlRequests};
+use crate::gateway::{AdmissionLimits, CollectionMemory, ControlForward, ControlRequests};
 use crate::replica::{
     GroupStatus, NodeConfig, PayloadValidator, ReplicaEvent, ReplicaHost, RestoredState,
 };
@@ -82,6 +82,7 @@ struct Groups {
     catalog: CatalogState,
     catalog_leader: Option<CatalogLeader>,
     rebuild_delay: Duration,
+    collection_memory: CollectionMemory,
 }
 
 /// Like [`ReplicaHost::force_sole_voter`]. If `group` is the authority, it resumes above `bounds`.
@@ -130,6 +131,11 @@ impl ControlPlane {
     /// replicas elsewhere. Call it before the first `poll`.
     pub fn set_rebuild_delay(&mut self, rebuild_delay: Duration) {
         self.groups.rebuild_delay = rebuild_delay;
+    }
+
+    /// Sets the memory that this node, as the catalog's leader, lets all collections take. Call it before the first `poll`.
+    pub fn set_collection_memory(&mut self, limit_bytes: u64) {
+        self.groups.collection_memory = CollectionMemory::new(limit_bytes);
     }
 
     /// Makes the catalog evict outcomes early, for simulations. Every node of a cluster needs the same
@@ -498,7 +504,12 @@ impl Groups {
                 AuthorityLeader::new(context, &self.authority, term, self.authority_ticked_at);
             self.authority_leader = Some(leader);
         } else {
-            self.catalog_leader = Some(CatalogLeader::new(context.now, term, self.rebuild_delay));
+            self.catalog_leader = Some(CatalogLeader::new(
+                context.now,
+                term,
+                self.rebuild_delay,
+                self.collection_memory.clone(),
+            ));
         }
         for node in &context.topology.nodes {
             let redirect = ControlMessage::Redirect { group, leader: Some(context.node) };

@@ -76,15 +76,20 @@ impl DataPlane {
 
     /// Names the resource that limits this node's leaders, if requests have lately had to wait for them.
     pub fn find_saturated_resource(&self, now: Monotonic) -> Option<&'static str> {
+        let grants = &self.admission.grants;
+        if grants.is_backlog_lasting(now) {
+            return Some("disk, which stores rows more slowly than they arrive");
+        }
         let is_busy = self.link.usage().busy_percent >= SATURATED_BUSY_PERCENT;
         let resource =
             if is_busy { "CPU" } else { "replication (its disk, its links or its followers)" };
-        self.admission.grants.is_saturated(now).then_some(resource)
+        grants.is_saturated(now).then_some(resource)
     }
 
     /// Tells the gateways of a change in their credits.
     pub(super) fn send_grants(&mut self, now: Monotonic) {
         let grants = &mut self.admission.grants;
+        grants.has_backlog = self.replicas.is_near_backlog();
         grants.sync_latency = self.replicas.get_sync_latency();
         for gateway in grants.update_grant(now, self.link.timeline().get_min_round_trip()) {
             self.outbox.send(Outgoing::Message(gateway, DataMessage::Grant(grants.grant())));

@@ -14,6 +14,7 @@ use super::group::Replica;
 use super::interface::{
     GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
 };
+use super::log_budget::LogBudget;
 use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
 use super::raft::Role;
@@ -77,7 +78,7 @@ pub struct ReplicaHost {
     next_tick: Monotonic,
     /// No replica campaigns before this time of the running clock.
     next_campaign: Duration,
-    log_budget_bytes: usize,
+    log_budget: LogBudget,
     /// The memory of all logs at the latest tick.
     log_bytes: usize,
 }
@@ -112,8 +113,9 @@ impl ReplicaHost {
             storage_commands: Vec::new(),
             next_tick: now + TICK,
             next_campaign: Duration::MAX,
-            log_budget_bytes: config.log_memory_bytes
-                / if plane == PlaneKind::Control { 4 } else { 1 },
+            log_budget: LogBudget::new(
+                config.log_memory_bytes / if plane == PlaneKind::Control { 4 } else { 1 },
+            ),
             log_bytes: 0,
         };
         for (group, stored) in restored.take_plane(plane).groups {
@@ -239,7 +241,7 @@ impl ReplicaHost {
             }
             // The leader sends dropped entries again, after a heartbeat.
             if let Body::Append(append) = &mut body
-                && self.is_log_full(group, 3 * self.log_budget_bytes / 2)
+                && self.is_log_full(group, 3 * self.log_budget.get_limit_bytes() / 2)
                 && self
                     .replicas
                     .by_group
@@ -435,8 +437,19 @@ impl ReplicaHost {
     pub fn is_backlogged(&self, group: GroupId) -> bool {
         let log = self.replicas.by_group.get(&group).map(|replica| &replica.raft.core.log);
         let uncommitted_bytes = log.map_or(0, |log| log.get_bytes_after(log.commit().index));
-        uncommitted_bytes > self.log_budget_bytes / 8
-            || self.is_log_full(group, 5 * self.log_budget_bytes / 4)
+        uncommitted_bytes > self.log_budget.get_limit_bytes() / 8
+            || self.is_log_full(group, 5 * self.log_budget.get_limit_bytes() / 4)
+    }
+
+    /// Returns whether checkpoints or syncs are behind, so that `is_backlogged` would soon hold for some group.
+    pub fn is_near_backlog(&self) -> bool {
+        let target_bytes = self.log_budget.get_target_bytes();
+        self.log_bytes > target_bytes || self.sync_queue.unsynced_bytes() > target_bytes / 8 * 3
+    }
+
+    /// Sets the resident memory of the process, as a share of its limit.
+    pub fn set_memory_percent(&mut self, memory_percent: u8) {
+        self.log_budget.memory_percent = memory_percent;
     }
 
     /// Returns whether the log of `group` must wait for a sync, or for a checkpoint because the logs exceed `limit_bytes`.
@@ -447,7 +460,7 @@ impl ReplicaHost {
                 log.get_bytes_after(0) - log.get_bytes_after(log.commit().index);
             reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
         };
-        self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2
+        self.sync_queue.unsynced_bytes() > self.log_budget.get_limit_bytes() / 2
             || (self.log_bytes > limit_bytes
                 && self.replicas.by_group.get(&group).is_some_and(|it| is_large(it)))
     }
@@ -548,7 +561,7 @@ impl ReplicaHost {
         }
         replicas.iter_mut().for_each(|replica| replica.tick(&mut self.node_state));
         let mut rafts: Vec<_> = replicas.into_iter().map(|replica| &mut replica.raft).collect();
-        self.log_bytes = limit_log_memory(&mut rafts, self.log_budget_bytes);
+        self.log_bytes = limit_log_memory(&mut rafts, self.log_budget.get_target_bytes());
     }
 
     /// Collects the events and storage commands of an active replica, and returns its log write.

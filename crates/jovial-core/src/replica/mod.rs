@@ -52,6 +52,7 @@ mod host;
 mod interface;
 mod leader;
 mod log;
+mod log_budget;
 mod membership;
 mod message;
 mod node_state;

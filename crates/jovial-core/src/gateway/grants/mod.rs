@@ -194,6 +194,26 @@ struct Interval {
     majority_cost: u64,
 }
 
+/// The first and the latest time at which a condition held, with no gap of half of `SATURATION_DURATION`.
+#[derive(Default)]
+struct Episode(Option<(Monotonic, Monotonic)>);
+
+impl Episode {
+    fn extend(&mut self, now: Monotonic) {
+        let current = self.0.filter(|_| self.is_recent(now, SATURATION_DURATION / 2));
+        self.0 = Some((current.map_or(now, |(first, _)| first), now));
+    }
+
+    fn is_recent(&self, now: Monotonic, max_age: Duration) -> bool {
+        self.0.is_some_and(|(_, last)| now < last + max_age)
+    }
+
+    fn is_lasting(&self, now: Monotonic) -> bool {
+        self.is_recent(now, SATURATION_DURATION / 2)
+            && self.0.is_some_and(|(first, last)| last >= first + SATURATION_DURATION)
+    }
+}
+
 #[derive(Default)]
 pub struct GrantController {
     /// How long a sync of this node's log takes.
@@ -221,8 +241,9 @@ pub struct GrantController {
     writes: Rate,
     latency_without_dominant: UsualLatency,
     latency_without_bulk: UsualLatency,
-    /// The first and the latest time of the period in which `grant.total` was nearly used up.
-    saturated: Option<(Monotonic, Monotonic)>,
+    /// Of `grant.total` being nearly used up.
+    saturation: Episode,
+    backlog: Episode,
 }
 
 /// Returns the next value of `limit`. `excess` is the measured latency divided by its target.
@@ -346,8 +367,10 @@ impl GrantController {
         // A dominant tenant's writes may wait for each other's keys while the node is idle.
         let latency = interval.others.get_percentile(25).or(interval.majority.get_percentile(25));
         if 2 * demand.total >= self.grant.total && self.grant.total < self.max_grant.total {
-            let period = self.saturated.filter(|(_, last)| now < *last + SATURATION_DURATION / 2);
-            self.saturated = Some((period.map_or(now, |(first, _)| first), now));
+            self.saturation.extend(now);
+        }
+        if self.has_backlog {
+            self.backlog.extend(now);
         }
         let is_stalled = latency.is_none() && self.in_flight[0] > 0;
         if !is_stalled {
@@ -385,8 +408,7 @@ impl GrantController {
         let (previous, max) = (self.grant, self.max_grant);
         let read_excess =
             demand.read_rate_sum / (write_rate / WRITES_PER_READ).max(MIN_LIMIT as f64);
-        let do_writes_wait =
-            self.saturated.is_some_and(|(_, last)| now < last + 4 * UPDATE_INTERVAL);
+        let do_writes_wait = self.saturation.is_recent(now, 4 * UPDATE_INTERVAL);
         let do_reads_give_way = !do_writes_wait && excess > 1.0 && read_excess > MIN_READ_EXCESS;
         if !do_reads_give_way {
             let limits = (self.get_min_total(), max.total);
@@ -450,9 +472,12 @@ impl GrantController {
 
     /// Returns whether small requests have lately had to wait for this leader.
     pub fn is_saturated(&self, now: Monotonic) -> bool {
-        self.saturated.is_some_and(|(first, last)| {
-            last >= first + SATURATION_DURATION && now < last + SATURATION_DURATION / 2
-        })
+        self.saturation.is_lasting(now)
+    }
+
+    /// Returns whether bulk writes have lately had to wait for this node's checkpoints.
+    pub fn is_backlog_lasting(&self, now: Monotonic) -> bool {
+        self.backlog.is_lasting(now)
     }
 
     fn list_recipients(&mut self, now: Monotonic) -> Vec<NodeId> {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use jovial_proto::WorkClass;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::{Error, GroupId, NodeId, Result};
 use rustc_hash::FxHashMap;
@@ -14,7 +15,7 @@ use super::access_set::{AccessSet, Touch, WrittenRows, try_visit_part};
 use super::admission::{Admission, AdmissionLimits, Permit, get_connection_key};
 use super::authorization::Access;
 use super::charge::{
-    REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_charge, get_part_charge,
+    Charge, REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_charge, get_part_charge,
     measure_encoded_bytes,
 };
 use super::disk_reserve::{DiskReserve, find_exemption};
@@ -28,6 +29,7 @@ use crate::{Caller, Monotonic};
 
 /// A part whose vote has not been sent after this long has probably lost its leader.
 const PART_TIMEOUT: Duration = Duration::from_secs(2);
+const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
 
 type PartId = (TransactionId, GroupId);
 
@@ -107,6 +109,8 @@ impl LeaderAdmission {
             DataRequest::Commit { attempt, parts } if parts.len() > 1 => Some(attempt.into()),
             _ => None,
         };
+        let charge = charge.filter(|_| coordinated.is_none());
+        charge.map_or(Ok(()), |charge| self.check_backlog(charge))?;
         if !is_deferrable && self.must_check_rows(now, catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
@@ -118,7 +122,6 @@ impl LeaderAdmission {
         }
         self.coordinated.extend(coordinated.map(|id| (id, caller)));
         let gateway = caller.gateway.unwrap_or(self.node);
-        let charge = charge.filter(|_| coordinated.is_none());
         let work = charge.and_then(|charge| self.grants.begin_work(now, gateway, charge));
         if let Some(replaced) = self.requests.insert(caller, Admitted { permit, work, deadline }) {
             self.finish_work(now, replaced, false);
@@ -145,6 +148,7 @@ impl LeaderAdmission {
         }
         let part_bytes = measure_encoded_bytes(part);
         let charge = get_part_charge(catalog, part, part_bytes);
+        self.check_backlog(charge)?;
         // A process has one lease, which here stands for its connection.
         let (key, byte_count) = (!id.lease.0, part_bytes + REQUEST_OVERHEAD_BYTES);
         let permit = self.admission.admit_excluding(key, byte_count, &self.list_permits(id))?;
@@ -156,6 +160,16 @@ impl LeaderAdmission {
         let work = self.grants.begin_work(now, gateway, charge);
         self.parts
             .insert((id, part.partition), Admitted { permit, work, deadline: now + PART_TIMEOUT });
+        Ok(())
+    }
+
+    /// Keeps the rest of the logs' memory for small writes. The grant stops later bulk writes at their gateways.
+    fn check_backlog(&self, charge: Charge) -> Result<()> {
+        if self.grants.has_backlog && charge.flow.class == WorkClass::BulkWrite {
+            let message =
+                format!("the logs of node {} are growing faster than they are stored", self.node);
+            return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER));
+        }
         Ok(())
     }
 

@@ -130,6 +130,17 @@ fn refuse_rows_under_storage_pressure() {
     );
 }
 
+#[test]
+fn refuse_only_bulk_writes_near_backlog() {
+    let (catalog, mut admission) = (create_catalog(Quota::default()), create_admission());
+    admission.grants.has_backlog = true;
+    for (sequence, value_bytes, is_admitted) in [(1, 1000, true), (2, 100_000, false)] {
+        let share = create_share(sequence, ORDERS, value_bytes, 1);
+        assert_eq!(admission.admit_part(NOW, &catalog, NodeId(1), &share).is_ok(), is_admitted);
+        assert_eq!(admit_commit(&mut admission, &catalog, share), is_admitted);
+    }
+}
+
 fn create_commit(table: CollectionId, value_bytes: usize) -> DataRequest {
     let share = create_share(1, table, value_bytes, 1);
     DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] }
