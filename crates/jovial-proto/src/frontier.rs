@@ -10,8 +10,34 @@ pub enum FrontierRequest {
     /// Starts a stream of frames with this request's id. Any node reports every partition.
     /// A frame is sent at least every 500 ms.
     Subscribe { partitions: Vec<PartitionSubscription>, include_sinces: bool },
+    /// Like `Subscribe`, but ends the stream `replaced`, and continues some of its partitions.
+    Resubscribe {
+        partitions: Vec<PartitionSubscription>,
+        include_sinces: bool,
+        replaced: ReplacedStream,
+    },
     /// Ends the stream of the request `subscription`. Has no response.
     Unsubscribe { subscription: u64 },
+}
+
+impl FrontierRequest {
+    /// Returns the partitions whose collections the request lists.
+    pub fn partitions(&self) -> &[PartitionSubscription] {
+        match self {
+            Self::Subscribe { partitions, .. } | Self::Resubscribe { partitions, .. } => partitions,
+            Self::Unsubscribe { .. } => &[],
+        }
+    }
+}
+
+/// A stream of the same connection that a new one replaces. Its frames in flight are not repeated, and
+/// precede those of the new stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplacedStream {
+    pub subscription: u64,
+    /// The partitions whose collections, version and `include_sinces` the new stream takes over, unless
+    /// it names them itself. So a change of a watch costs only the partitions that it affects.
+    pub retained_partitions: Vec<GroupId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,8 @@
 //!
 //! A frame that cannot be decoded is answered with request id 0, and ends the connection.
 
+mod subscriptions;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -9,16 +11,16 @@ use std::time::Duration;
 
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input};
-use jovial_net::{Connection, FrameReader, PoolShare, Principal, Purpose};
+use jovial_net::{Connection, FrameReader, Principal, Purpose};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
-use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::frontier::{FrontierRequest, ReplacedStream};
 use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::Error;
 use jovial_types::limits::MAX_FRAME_BYTES;
-use rustc_hash::FxHashMap;
 
+use self::subscriptions::Subscriptions;
 use crate::admin::handle_admin_request;
 use crate::frontier::FrontierEvent;
 use crate::member::Member;
@@ -29,9 +31,6 @@ use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, is_ti
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
 const MAX_RENEWAL_CONNECTION_DURATION: Duration = Duration::from_secs(2);
 const MAX_PENDING_REQUESTS: usize = 65_536;
-const MAX_SUBSCRIPTIONS: usize = 4096;
-/// Counts the partitions and the collections of all subscriptions of a connection.
-const MAX_SUBSCRIPTION_ENTRIES: usize = 1 << 20;
 /// A longer frame is received under a share of `large_frame_bytes`, within `LARGE_FRAME_TIMEOUT`.
 const LARGE_FRAME_BYTES: usize = 128 << 10;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,8 +42,7 @@ struct ClientConnection {
     is_heartbeat: bool,
     version: jovial_types::ProcessVersion,
     verified_tokens: VerifiedTokens,
-    /// The entries of each subscription, by request id.
-    subscriptions: FxHashMap<u64, PoolShare>,
+    subscriptions: Subscriptions,
     has_subscribed: bool,
     has_reserved: bool,
     has_own_responses: bool,
@@ -85,7 +83,7 @@ pub async fn serve_client(
         is_heartbeat,
         version,
         verified_tokens: VerifiedTokens::default(),
-        subscriptions: FxHashMap::default(),
+        subscriptions: Subscriptions::default(),
         has_subscribed: false,
         has_reserved: false,
         has_own_responses: false,
@@ -282,44 +280,43 @@ impl ClientConnection {
         request: FrontierRequest,
     ) -> Result<(), Rejection> {
         let member = get_member(&self.node)?;
-        let mut masked_collections = Default::default();
-        match &request {
-            FrontierRequest::Subscribe { partitions, .. } => {
-                let entry_count =
-                    partitions.iter().map(|partition| 1 + partition.collections.len()).sum();
-                let total =
-                    self.subscriptions.values().map(PoolShare::amount).sum::<usize>() + entry_count;
-                if self.subscriptions.len() >= MAX_SUBSCRIPTIONS || total > MAX_SUBSCRIPTION_ENTRIES
-                {
-                    return Err(Rejection::Failed(Error::invalid(format!(
-                        "a connection may have {MAX_SUBSCRIPTIONS} subscriptions with {MAX_SUBSCRIPTION_ENTRIES} \
-                         collections in all: subscription_count={}, collection_count={total}",
-                        self.subscriptions.len() + 1
-                    ))));
-                }
-                masked_collections =
-                    member.gate.check_subscription(&self.client.requester, partitions)?;
-                let (pool, requester) =
-                    (&self.node.client_limits.subscription_entries, &self.client.requester);
-                let share =
-                    pool.acquire(&requester.principal, entry_count, "subscribed collections");
-                self.subscriptions.insert(id, share.map_err(Rejection::Failed)?);
-                self.has_subscribed = true;
-            }
-            FrontierRequest::Unsubscribe { subscription } => {
-                if self.subscriptions.remove(subscription).is_none() {
-                    return Ok(());
-                }
-            }
-        }
         let caller = Caller::new(self.client.requester.connection, id);
-        member.frontier_events.push(FrontierEvent::Request {
-            caller,
-            sender: self.client.sender.clone(),
-            request,
-            masked_collections,
-        });
-        Ok(())
+        let send_request = |request, masked_collections| {
+            let sender = self.client.sender.clone();
+            let event = FrontierEvent::Request { caller, sender, request, masked_collections };
+            member.frontier_events.push(event);
+        };
+        let replaced = match &request {
+            FrontierRequest::Subscribe { .. } => None,
+            FrontierRequest::Resubscribe { replaced, .. } => Some(replaced),
+            FrontierRequest::Unsubscribe { subscription } => {
+                if self.subscriptions.remove_subscription(*subscription) {
+                    send_request(request, Default::default());
+                }
+                return Ok(());
+            }
+        };
+        let (requester, partitions) = (&self.client.requester, request.partitions());
+        let masked_collections = member.gate.check_subscription(requester, partitions)?;
+        // The mirror would look for a replica of it again and again.
+        let group_count = member.topology.borrow().groups.len();
+        if let Some(unknown) = partitions.iter().find(|it| it.partition.0 as usize >= group_count) {
+            let reason = format!("the node does not know partition {}", unknown.partition);
+            return Err(Rejection::NotReady { reason });
+        }
+        let pool = &self.node.client_limits.subscription_entries;
+        let acquire = |count| pool.acquire(&requester.principal, count, "subscribed collections");
+        let result = self.subscriptions.add_subscription(id, partitions, replaced, acquire);
+        self.has_subscribed = true;
+        match (&result, replaced) {
+            (Ok(()), _) => send_request(request, masked_collections),
+            (Err(_), Some(ReplacedStream { subscription, .. })) => {
+                let request = FrontierRequest::Unsubscribe { subscription: *subscription };
+                send_request(request, Default::default())
+            }
+            (Err(_), None) => {}
+        }
+        result
     }
 }
 

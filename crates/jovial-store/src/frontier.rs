@@ -11,7 +11,7 @@ use jovial_core::frontier::{FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId, Monotonic};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
-use jovial_proto::{Response, ResponseFrame};
+use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::CollectionId;
 use rustc_hash::FxHashMap;
 
@@ -75,7 +75,7 @@ impl FrontierDriver {
             member.planes.update(|plane: &mut DataPlane| plane.set_frontier_demand(demand));
         }
         for (caller, frame) in frames {
-            self.send_frame(caller, Response::Frontier(frame));
+            self.send_frame(caller, Ok(Response::Frontier(frame)));
         }
         if self.congested.is_empty() {
             deadline
@@ -87,24 +87,16 @@ impl FrontierDriver {
     fn handle_event(&mut self, event: FrontierEvent) {
         match event {
             FrontierEvent::Update(update) => self.publisher.apply_update(update),
-            FrontierEvent::Request { caller, sender, request, masked_collections } => match request
-            {
-                FrontierRequest::Subscribe { partitions, include_sinces } => {
-                    self.senders.insert(caller.connection, sender);
-                    self.publisher.subscribe(
-                        caller,
-                        partitions,
-                        include_sinces,
-                        &masked_collections,
-                    );
-                    if self.congested.contains(&caller.connection) {
-                        self.publisher.set_congested(caller.connection, true);
-                    }
+            FrontierEvent::Request { caller, sender, request, masked_collections } => {
+                self.senders.insert(caller.connection, sender);
+                let result = self.publisher.handle_request(caller, request, &masked_collections);
+                if self.congested.contains(&caller.connection) {
+                    self.publisher.set_congested(caller.connection, true);
                 }
-                FrontierRequest::Unsubscribe { subscription } => {
-                    self.publisher.unsubscribe(Caller { request_id: subscription, ..caller });
+                if let Err(rejection) = result {
+                    self.send_frame(caller, Err(rejection));
                 }
-            },
+            }
             FrontierEvent::ConnectionClosed(connection) => {
                 self.senders.remove(&connection);
                 self.congested.retain(|other| *other != connection);
@@ -122,9 +114,9 @@ impl FrontierDriver {
         }
     }
 
-    fn send_frame(&mut self, caller: Caller, response: Response) {
+    fn send_frame(&mut self, caller: Caller, result: Result<Response, Rejection>) {
         let sender = &self.senders[&caller.connection];
-        let frame = ResponseFrame::new(caller.request_id, Ok(response));
+        let frame = ResponseFrame::new(caller.request_id, result);
         let Some(frame_bytes) = self.limits.responses.enqueue_frame(sender, &frame) else { return };
         self.counters.frontier_messages.fetch_add(1, Ordering::Relaxed);
         self.counters.frontier_bytes.fetch_add(frame_bytes as u64, Ordering::Relaxed);

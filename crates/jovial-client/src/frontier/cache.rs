@@ -29,6 +29,14 @@ pub(super) struct FrontierCache {
     last_generation: u64,
 }
 
+/// Identifies the watched collections of a partition: within a generation, they are only removed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Membership {
+    pub partition: GroupId,
+    pub generation: u64,
+    member_count: usize,
+}
+
 struct Entry {
     collection: Collection,
     /// `None` after the collection departed.
@@ -181,12 +189,15 @@ impl FrontierCache {
         }
     }
 
-    /// Returns each partition with its generation and the time at which it last advanced.
-    pub fn list_partitions(&self) -> Vec<(GroupId, u64, Option<Instant>)> {
-        self.partitions
-            .iter()
-            .map(|(group, partition)| (*group, partition.generation, partition.advanced_at))
-            .collect()
+    /// Returns each partition's members, and the earliest time at which one of them last advanced.
+    pub fn list_partitions(&self) -> (Vec<Membership>, Option<Instant>) {
+        let describe = |(group, partition): (&GroupId, &Partition)| Membership {
+            partition: *group,
+            generation: partition.generation,
+            member_count: partition.members.len(),
+        };
+        let advanced_at = self.partitions.values().map(|partition| partition.advanced_at).min();
+        (self.partitions.iter().map(describe).collect(), advanced_at.flatten())
     }
 
     /// Returns `None` if `generation` is no longer current.

@@ -102,7 +102,7 @@ impl FrontierWatch {
         self.shared.cache.lock().is_dropped(collection.id())
     }
 
-    /// Also watches `collections`. Each call renews the subscriptions, so add in batches.
+    /// Also watches `collections`. Each call subscribes to their partitions again, so add in batches.
     pub fn add_collections(&self, collections: &[Collection]) {
         collections.iter().for_each(Collection::mark_observed);
         let mut cache = self.shared.cache.lock();

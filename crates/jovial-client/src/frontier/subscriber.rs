@@ -4,14 +4,15 @@
 //! gateway, and when a partition stops advancing there, since the node may be cut off from its leader.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::frontier::{FrontierRequest, ReplacedStream};
 use jovial_proto::{Rejection, Response};
-use jovial_types::{GroupId, NodeId};
+use jovial_types::NodeId;
 use tokio::time::Instant;
 
+use super::cache::Membership;
 use super::{FrontierOptions, Shared};
 use crate::Client;
 use crate::backoff::{Backoff, add_jitter, is_transient};
@@ -26,10 +27,9 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a node is avoided after a stall, once another one has shown progress.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
+/// After this many replacements without a frame, a subscription starts anew.
+const MAX_REPLACED_COUNT: usize = 16;
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(10);
-
-/// The partitions of one subscription, sorted, each with its generation.
-type Generations = Vec<(GroupId, u64)>;
 
 pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOptions) {
     let mut subscriber = Subscriber {
@@ -69,25 +69,34 @@ struct Subscriber<'a> {
 
 struct Stream {
     node: NodeId,
-    generations: Generations,
+    /// In order of partition.
+    partitions: Arc<[Membership]>,
     subscription: Subscription,
+    /// The subscriptions that `subscription` has replaced. Their frames are not repeated, so they are
+    /// kept until its first one.
+    replaced: Vec<Subscription>,
+    has_frame: Arc<AtomicBool>,
     /// When the watch moved to `node`, or its set of partitions changed.
     started_at: Instant,
 }
 
+impl Stream {
+    fn has_same<K: Eq>(&self, partitions: &[Membership], get_key: fn(&Membership) -> K) -> bool {
+        self.partitions.iter().map(get_key).eq(partitions.iter().map(get_key))
+    }
+}
+
 impl Subscriber<'_> {
     fn reconcile(&mut self) {
-        let (partitions, now) = (self.shared.cache.lock().list_partitions(), Instant::now());
-        let generations: Generations =
-            partitions.iter().map(|(group, generation, _)| (*group, *generation)).collect();
-        let Some(advanced_at) = partitions.iter().map(|(.., advanced_at)| *advanced_at).min()
-        else {
+        let (partitions, advanced_at) = self.shared.cache.lock().list_partitions();
+        let now = Instant::now();
+        if partitions.is_empty() {
             self.current = None;
             return;
-        };
+        }
         self.client.router().refresh_old_hints();
         if let Some(stream) = &mut self.current
-            && !stream.generations.iter().map(|it| it.0).eq(generations.iter().map(|it| it.0))
+            && !stream.has_same(&partitions, |it| it.partition)
         {
             stream.started_at = now;
         }
@@ -102,12 +111,19 @@ impl Subscriber<'_> {
         let Some(Gateway { node, link, .. }) = gateways.iter().min_by_key(get_cost) else { return };
         let previous = self.current.take().filter(|stream| stream.node == *node);
         let started_at = previous.as_ref().map_or(now, |stream| stream.started_at);
-        self.current = previous
-            .filter(|stream| stream.subscription.is_open() && stream.generations == generations)
-            .or_else(|| {
-                let subscription = self.subscribe(link, generations.clone())?;
-                Some(Stream { node: *node, generations, subscription, started_at })
-            });
+        let mut previous = previous.filter(|stream| stream.subscription.is_open());
+        if let Some(stream) = previous.as_mut().filter(|it| it.has_frame.load(Ordering::Relaxed)) {
+            stream.replaced.clear();
+        }
+        self.current = match previous {
+            Some(stream) if stream.has_same(&partitions, |it| (it.partition, it.generation)) => {
+                Some(stream)
+            }
+            previous => {
+                let previous = previous.filter(|it| it.replaced.len() < MAX_REPLACED_COUNT);
+                self.subscribe((*node, link, started_at), partitions.into(), previous)
+            }
+        };
     }
 
     /// `advanced_at` is the time since which one of the partitions has not advanced.
@@ -129,21 +145,44 @@ impl Subscriber<'_> {
         }
     }
 
-    fn subscribe(&self, link: &Link, generations: Generations) -> Option<Subscription> {
-        let partitions = {
-            let cache = self.shared.cache.lock();
-            let partitions = generations
-                .iter()
-                .map(|(group, generation)| cache.build_subscription(*group, *generation));
-            partitions.collect::<Option<_>>()?
+    /// Lists the collections of only those `partitions` that `previous` does not have as they are.
+    fn subscribe(
+        &self,
+        (node, link, started_at): (NodeId, &Link, Instant),
+        partitions: Arc<[Membership]>,
+        previous: Option<Stream>,
+    ) -> Option<Stream> {
+        let previous_partitions = previous.as_ref().map_or(&[][..], |stream| &stream.partitions);
+        let (retained, changed): (Vec<&Membership>, Vec<_>) =
+            partitions.iter().partition(|it| previous_partitions.binary_search(it).is_ok());
+        let cache = self.shared.cache.lock();
+        let changed =
+            changed.iter().map(|it| cache.build_subscription(it.partition, it.generation));
+        // The watch has changed again, and has asked for another call.
+        let Some(changed) = changed.collect() else { return previous };
+        drop(cache);
+        let include_sinces = self.options.include_sinces;
+        let request = match &previous {
+            None => FrontierRequest::Subscribe { partitions: changed, include_sinces },
+            Some(stream) => {
+                let retained_partitions = retained.iter().map(|it| it.partition).collect();
+                let replaced =
+                    ReplacedStream { subscription: stream.subscription.id(), retained_partitions };
+                FrontierRequest::Resubscribe { partitions: changed, include_sinces, replaced }
+            }
         };
-        let request =
-            FrontierRequest::Subscribe { partitions, include_sinces: self.options.include_sinces };
         let (shared, counters) = (self.shared.clone(), self.client.shared.counters.clone());
-        link.subscribe(request, move |reply, frame_bytes| {
+        let has_frame = Arc::<AtomicBool>::default();
+        let (handled_partitions, handled_frame) = (partitions.clone(), has_frame.clone());
+        let subscription = link.subscribe(request, move |reply, frame_bytes| {
             count_frame(&counters, frame_bytes);
-            handle_reply(&shared, &generations, reply);
-        })
+            handled_frame.store(true, Ordering::Relaxed);
+            handle_reply(&shared, &handled_partitions, reply);
+        })?;
+        let replaced =
+            previous.into_iter().flat_map(|it| it.replaced.into_iter().chain([it.subscription]));
+        let replaced = replaced.collect();
+        Some(Stream { node, partitions, subscription, replaced, has_frame, started_at })
     }
 }
 
@@ -152,15 +191,15 @@ fn count_frame(counters: &Counters, frame_bytes: usize) {
     counters.frontier_bytes.fetch_add(frame_bytes as u64, Ordering::Relaxed);
 }
 
-fn handle_reply(shared: &Shared, generations: &Generations, reply: Reply) {
+fn handle_reply(shared: &Shared, partitions: &[Membership], reply: Reply) {
     match reply {
         Ok(Response::Frontier(frame)) if !frame.partitions.is_empty() => {
             let (mut cache, now) = (shared.cache.lock(), Instant::now().into_std());
             for frontier in &frame.partitions {
                 if let Ok(index) =
-                    generations.binary_search_by_key(&frontier.partition, |(group, _)| *group)
+                    partitions.binary_search_by_key(&frontier.partition, |it| it.partition)
                 {
-                    cache.apply_frontier(frontier, generations[index].1, now);
+                    cache.apply_frontier(frontier, partitions[index].generation, now);
                 }
                 if !frontier.departed.is_empty() {
                     shared.departure.notify_one();

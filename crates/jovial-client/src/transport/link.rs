@@ -408,6 +408,11 @@ pub(crate) struct Subscription {
 }
 
 impl Subscription {
+    /// Returns the id of its request.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
     /// Returns `false` once the node has rejected the subscription or its connection has closed.
     pub fn is_open(&self) -> bool {
         let state = self.shared.state.lock();

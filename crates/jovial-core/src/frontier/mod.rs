@@ -31,7 +31,7 @@ use self::feed_server::FeedServer;
 pub(crate) use self::message::Messages;
 pub use self::message::{FeedRequest, MirrorMessage, UpdateBatch};
 pub(crate) use self::mirror::{Candidate, Mirror, ReplicaDirectory};
-pub use self::publisher::Publisher;
+pub use self::publisher::{Publisher, reject_unknown_stream};
 
 /// The partitions whose updates a publisher needs.
 pub type FrontierDemand = BTreeMap<GroupId, PartitionDemand>;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use jovial_core::gateway::{Permit, RequestFilter, Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
-use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::{Error, ErrorKind};
 use rustc_hash::FxHashMap;
@@ -127,14 +126,15 @@ impl Node {
                 };
                 self.add_to_batch(environment, PlaneKind::Control, input);
             }
-            Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
-                let masked = requests.filter.check_subscription(&requester, &partitions)?;
-                let caller = Caller::new(requester.connection, id);
-                publisher.subscribe(caller, partitions, include_sinces, &masked);
+            Request::Frontier(request) => {
+                let masked =
+                    requests.filter.check_subscription(&requester, request.partitions())?;
+                publisher.handle_request(
+                    Caller::new(requester.connection, id),
+                    request,
+                    &masked,
+                )?;
                 self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
-            }
-            Request::Frontier(FrontierRequest::Unsubscribe { subscription }) => {
-                publisher.unsubscribe(Caller::new(requester.connection, subscription));
             }
             Request::Admin(request) => {
                 authorize_admin(&requester.principal, &request)?;

@@ -51,3 +51,21 @@ async fn stream_partition_changes_with_sinces() {
     .await;
     assert!(watch.get_since(&table) > timestamp);
 }
+
+#[tokio::test]
+async fn miss_no_source_upper_while_other_partitions_gain_collections() {
+    let fixture = Fixture::start().await;
+    let source = fixture.create(CollectionSpec::source("first/source")).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let watch =
+        fixture.client.watch_frontiers(std::slice::from_ref(&source), FrontierOptions::default());
+    for index in 0..40 {
+        let table = fixture.create(CollectionSpec::table(format!("tenant{index}/table"))).await;
+        let upper = writer.upper();
+        writer.compare_and_append(upper, upper.next(), Vec::new()).await.unwrap();
+        watch.add_collections(std::slice::from_ref(&table));
+        assert_eq!(watch.wait_for_upper(&source, upper).await.unwrap(), upper.next());
+        let timestamp = commit_key(&fixture.lease, &[&table], "key").await.unwrap();
+        watch.wait_for_upper(&table, timestamp).await.unwrap();
+    }
+}

@@ -14,7 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jovial_proto::frontier::{FrontierFrame, PartitionSubscription};
+use jovial_proto::Rejection;
+use jovial_proto::frontier::{
+    FrontierFrame, FrontierRequest, PartitionSubscription, ReplacedStream,
+};
 use jovial_types::{CollectionId, GroupId};
 use rustc_hash::FxHashMap;
 
@@ -122,25 +125,61 @@ impl Publisher {
         });
     }
 
-    /// Starts a stream of frames for `caller`. It reports each of `masked_collections` as departed,
+    /// Starts or ends a stream of frames. A new one reports each of `masked_collections` as departed,
     /// even if a partition serves it.
-    pub fn subscribe(
+    pub fn handle_request(
+        &mut self,
+        caller: Caller,
+        request: FrontierRequest,
+        masked_collections: &BTreeSet<CollectionId>,
+    ) -> Result<(), Rejection> {
+        match request {
+            FrontierRequest::Subscribe { partitions, include_sinces } => {
+                self.subscribe(caller, partitions, include_sinces, masked_collections)
+            }
+            FrontierRequest::Resubscribe { partitions, include_sinces, replaced } => {
+                let retained = self.take_over_cursors(caller, replaced)?;
+                self.start_stream(
+                    (caller, retained),
+                    partitions,
+                    include_sinces,
+                    masked_collections,
+                )
+            }
+            FrontierRequest::Unsubscribe { subscription } => {
+                self.unsubscribe(Caller { request_id: subscription, ..caller })
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn subscribe(
         &mut self,
         caller: Caller,
         partitions: Vec<PartitionSubscription>,
         include_sinces: bool,
         masked_collections: &BTreeSet<CollectionId>,
     ) {
+        self.start_stream((caller, BTreeMap::new()), partitions, include_sinces, masked_collections)
+    }
+
+    /// `partitions` are added to `cursors`, or replace them.
+    fn start_stream(
+        &mut self,
+        (caller, mut cursors): (Caller, BTreeMap<GroupId, CursorIndex>),
+        partitions: Vec<PartitionSubscription>,
+        include_sinces: bool,
+        masked_collections: &BTreeSet<CollectionId>,
+    ) {
         self.unsubscribe(caller);
-        let subscriptions =
-            BTreeMap::from_iter(partitions.into_iter().map(|it| (it.partition, it)));
-        let add_cursor = |PartitionSubscription { partition, version, collections }| {
-            self.demand.record_use(self.next_demand_check_at, partition, include_sinces);
+        for PartitionSubscription { partition: id, version, collections } in partitions {
+            self.demand.record_use(self.next_demand_check_at, id, include_sinces);
             let lists = collections.into_iter().partition(|id| !masked_collections.contains(id));
             let cursor = Cursor::new(caller, lists, version, include_sinces);
-            (partition, self.partitions.entry(partition).or_default().add_cursor(cursor))
-        };
-        let cursors = Vec::from_iter(subscriptions.into_values().map(add_cursor));
+            let index = self.partitions.entry(id).or_default().add_cursor(cursor);
+            self.remove_cursors(cursors.insert(id, index).map(|earlier| (id, earlier)));
+        }
+        let cursors = Vec::from_iter(cursors);
         let subscriber = Subscriber {
             urgent_cursors: Vec::new(),
             needs_full_frame: true,
@@ -153,9 +192,32 @@ impl Publisher {
         self.is_round_due = true;
     }
 
-    /// Ends the stream that `subscribe` started for `caller`.
-    pub fn unsubscribe(&mut self, caller: Caller) {
-        for (id, index) in self.subscribers.remove(&caller).into_iter().flat_map(|it| it.cursors) {
+    /// Ends the stream `replaced`, and returns the cursors that `caller` retains.
+    fn take_over_cursors(
+        &mut self,
+        caller: Caller,
+        mut replaced: ReplacedStream,
+    ) -> Result<BTreeMap<GroupId, CursorIndex>, Rejection> {
+        let earlier =
+            self.subscribers.remove(&Caller { request_id: replaced.subscription, ..caller });
+        let earlier = earlier.ok_or_else(|| reject_unknown_stream(&replaced))?;
+        replaced.retained_partitions.sort_unstable();
+        let (retained, removed): (BTreeMap<_, _>, _) = (earlier.cursors.into_iter())
+            .partition(|(id, _)| replaced.retained_partitions.binary_search(id).is_ok());
+        self.remove_cursors(removed);
+        for (id, index) in &retained {
+            get_partition(&mut self.partitions, *id).reassign_cursor(*index, caller);
+        }
+        Ok(retained)
+    }
+
+    fn unsubscribe(&mut self, caller: Caller) {
+        let subscriber = self.subscribers.remove(&caller);
+        self.remove_cursors(subscriber.into_iter().flat_map(|it| it.cursors));
+    }
+
+    fn remove_cursors(&mut self, cursors: impl IntoIterator<Item = (GroupId, CursorIndex)>) {
+        for (id, index) in cursors {
             let partition = get_partition(&mut self.partitions, id);
             partition.remove_cursor(index);
             // It may not exist, and only the cursors count toward a connection's limits.
@@ -247,6 +309,12 @@ impl Publisher {
             include_sinces.is_some()
         });
     }
+}
+
+/// Answers a subscription that replaces a stream which was rejected. The client then sends a whole one.
+pub fn reject_unknown_stream(replaced: &ReplacedStream) -> Rejection {
+    let id = replaced.subscription;
+    Rejection::NotReady { reason: format!("the replaced stream has ended: subscription={id}") }
 }
 
 fn get_caller_range(connection: ConnectionId) -> RangeInclusive<Caller> {

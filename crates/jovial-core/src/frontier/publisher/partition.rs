@@ -58,6 +58,12 @@ impl PublishedPartition {
         index
     }
 
+    /// The cursor is not urgent for its new `subscriber`.
+    pub fn reassign_cursor(&mut self, index: CursorIndex, subscriber: Caller) {
+        self.cursors[index].subscriber = subscriber;
+        self.paced_cursors.insert(index);
+    }
+
     pub fn remove_cursor(&mut self, index: CursorIndex) {
         self.paced_cursors.remove(index);
         for id in self.cursors.remove(index).collections {

@@ -53,15 +53,24 @@ fn build_subscription(version: u64, collections: &[CollectionId]) -> PartitionSu
     PartitionSubscription { partition: PARTITION, version, collections: collections.to_vec() }
 }
 
+fn subscribe_partitions(
+    publisher: &mut Publisher,
+    caller: Caller,
+    partitions: Vec<PartitionSubscription>,
+    include_sinces: bool,
+) {
+    publisher.subscribe(caller, partitions, include_sinces, &BTreeSet::new());
+}
+
 fn subscribe_caller(publisher: &mut Publisher, caller: Caller, collections: &[CollectionId]) {
-    publisher.subscribe(caller, vec![build_subscription(0, collections)], false, &BTreeSet::new());
+    subscribe_partitions(publisher, caller, vec![build_subscription(0, collections)], false);
 }
 
 /// Returns a publisher at version 10, and the first frame of a subscriber that presents `version`.
 fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
     let mut publisher = Publisher::default();
     let subscription = build_subscription(version, &[SOURCE, TABLE]);
-    publisher.subscribe(CALLER, vec![subscription], false, &BTreeSet::new());
+    subscribe_partitions(&mut publisher, CALLER, vec![subscription], false);
     publisher.apply_update(build_snapshot());
     let frontier = poll_frame(&mut publisher, 0).unwrap().partitions.remove(0);
     (publisher, frontier)
@@ -100,7 +109,7 @@ fn leave_partitions_without_a_commit_to_the_paced_round() {
     let mut publisher = Publisher::default();
     let first = build_subscription(0, &[TABLE]);
     let second = PartitionSubscription { partition: OTHER_PARTITION, ..first.clone() };
-    publisher.subscribe(CALLER, vec![first, second], false, &BTreeSet::new());
+    subscribe_partitions(&mut publisher, CALLER, vec![first, second], false);
     publisher.apply_update(build_snapshot());
     publisher.apply_update(FrontierUpdate { partition: OTHER_PARTITION, ..build_snapshot() });
     let list_partitions = |publisher: &mut Publisher, now_ms| {
@@ -227,7 +236,7 @@ fn demand_sinces_only_while_they_are_subscribed() {
     let (mut publisher, _) = create_publisher(0);
     assert_eq!(take_demand(&mut publisher), Some(false));
     let subscription = build_subscription(0, &[TABLE]);
-    publisher.subscribe(OTHER_CALLER, vec![subscription], true, &BTreeSet::new());
+    subscribe_partitions(&mut publisher, OTHER_CALLER, vec![subscription], true);
     assert_eq!(take_demand(&mut publisher), Some(true));
     assert!(poll_frames(&mut publisher, 1).is_empty());
 
@@ -240,4 +249,30 @@ fn demand_sinces_only_while_they_are_subscribed() {
     publisher.unsubscribe(OTHER_CALLER);
     poll_frames(&mut publisher, 2 * DEMAND_TIMEOUT.as_millis() as u64);
     assert_eq!(take_demand(&mut publisher), Some(false));
+}
+
+#[test]
+fn continue_the_retained_partitions_of_a_replaced_stream() {
+    let (mut publisher, _) = create_publisher(0);
+    let mut replace_stream = |id: u64, partitions, retained_partitions| {
+        advance(&mut publisher, 10 + id, &[(SOURCE, FrontierChange::SourceUpper(Timestamp(id)))]);
+        commit_table(&mut publisher, 10 + id, TABLE);
+        let replaced = ReplacedStream { subscription: id - 1, retained_partitions };
+        let request = FrontierRequest::Resubscribe { partitions, include_sinces: false, replaced };
+        let caller = Caller { request_id: id, ..CALLER };
+        publisher.handle_request(caller, request, &BTreeSet::new())?;
+        let mut frames = poll_frames(&mut publisher, id);
+        let frontiers = frames.remove(&caller).unwrap_or_default().partitions;
+        assert!(frames.is_empty() && publisher.subscriber_count() == 1);
+        Ok(Vec::from_iter(frontiers.into_iter().map(|it| it.source_uppers.into_vec())))
+    };
+    let other = PartitionSubscription { partition: OTHER_PARTITION, ..build_subscription(0, &[]) };
+    assert_eq!(
+        replace_stream(2, vec![other], vec![PARTITION]),
+        Ok(vec![vec![(SOURCE, Timestamp(2))]])
+    );
+    let without_source = vec![build_subscription(0, &[TABLE])];
+    assert_eq!(replace_stream(3, without_source, vec![PARTITION]), Ok(vec![Vec::new()]));
+    assert_eq!(replace_stream(4, Vec::new(), vec![OTHER_PARTITION]), Ok(Vec::new()));
+    assert!(matches!(replace_stream(6, Vec::new(), Vec::new()), Err(Rejection::NotReady { .. })));
 }
