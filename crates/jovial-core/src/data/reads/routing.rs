@@ -65,6 +65,7 @@ impl DataPlane {
                 self.routes.is_slow(*node),
                 get_zone(*node) != get_zone(self.node),
                 prefers_leader && *node != leader,
+                !self.routes.is_neighbor(*node),
                 key.rank_node(seed, *node),
             )
         };
