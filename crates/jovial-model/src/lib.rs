@@ -5,6 +5,7 @@
 //! `docs/models.md` says what each model covers, and what none does.
 #![cfg(test)]
 
+mod advances;
 mod attempts;
 mod commit;
 mod conditional;
@@ -18,6 +19,7 @@ mod forced_recovery;
 mod gateways;
 mod histories;
 mod holds;
+mod hubs;
 mod locks;
 mod mirrors;
 mod moves;
