@@ -736,15 +736,7 @@ async fn restore_the_updates_and_the_gaps_of_a_source_that_is_ahead() {
     let writer = lease.open_writer(&source).await.unwrap();
     let present = client.get_timestamp().await.unwrap();
     let add_hours = |hours: u64| present + Duration::from_secs(3600 * hours);
-    // Each hour has a row, and the odd ones are gaps.
-    for hour in 0..4 {
-        let mut append = writer.begin_append();
-        append.write(add_hours(hour), hour.to_string().as_bytes(), b"", 1);
-        if hour % 2 == 1 {
-            append.set_readable_from(add_hours(hour + 1));
-        }
-        append.compare_and_append(writer.upper(), add_hours(hour + 1)).await.unwrap();
-    }
+    common::append_hours_with_gaps(&writer, present).await;
     cluster.run(&["backup", &files.get_path("backup")]);
     cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
 

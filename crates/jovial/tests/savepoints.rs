@@ -166,26 +166,10 @@ async fn refuse_a_savepoint_after_a_forced_recovery() {
     let arguments = [&["savepoint", "create", "dropped", "--ttl", "1h"][..], &dropped].concat();
     let dropped_since = cluster.run(&arguments)[0]["since"].to_string();
     cluster.run(&[&["collection", "drop"][..], &dropped].concat());
-    let list_applied = |index| {
-        let replicas = cluster.get_node_status(index).unwrap().replicas;
-        Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
-    };
-    let others = [list_applied(1), list_applied(2)];
-    wait_until("node 0 to catch up", || {
-        let own = list_applied(0);
-        others.iter().all(|other| own.iter().zip(other).all(|(own, other)| own >= other))
-    });
+    cluster.wait_for_first_node();
     cluster.nodes[0].kill();
     let lost = cluster.run(&["savepoint", "advance", NAME]).remove(0);
-    for index in 1..3 {
-        cluster.nodes[index].kill();
-        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
-    }
-    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
-    wait_until("the nodes to start", || {
-        (0..3).all(|index| cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
-    });
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    cluster.recover_from_first_node();
     for (selection, name) in [dropped[0], "--all"].into_iter().zip(dropped) {
         cluster.run(&["recover", "accept", selection, "--accept-risk"]);
         cluster.run(&["read", name, "--at", &dropped_since]);

@@ -224,8 +224,10 @@ impl Writer<'_> {
     async fn read_position(&self) -> Result<Position> {
         let (client, location, tenant) = (self.lease.client(), self.location, &self.options.tenant);
         let cluster_id = client.get_cluster_id();
+        // First, since another writer may complete a base between the two listings.
+        let unused_result = location.ensure_unused().await;
         let Some(base_index) = location.list_bases().await?.pop() else {
-            location.ensure_unused().await?;
+            unused_result?;
             retry_transient("find the tenant", || list_quotas(client, tenant.as_deref())).await?;
             let state = State { cluster_id, tenant: tenant.clone(), ..State::default() };
             return Ok(Position {

@@ -84,6 +84,33 @@ impl TestCluster {
         rows.iter().map(|row| row["key"].as_str().unwrap().to_owned()).collect()
     }
 
+    /// Waits until node 0 has applied what the other nodes have applied by now.
+    pub fn wait_for_first_node(&self) {
+        let list_applied = |index| {
+            let replicas = self.get_node_status(index).unwrap().replicas;
+            Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
+        };
+        let others = Vec::from_iter((1..self.nodes.len()).map(list_applied));
+        wait_until("node 0 to catch up", || {
+            let own = list_applied(0);
+            others.iter().all(|other| own.iter().zip(other).all(|(own, other)| own >= other))
+        });
+    }
+
+    /// Erases every node but node 0, restarts all, and runs `recover quorum`.
+    pub fn recover_from_first_node(&mut self) {
+        for index in 1..self.nodes.len() {
+            self.nodes[index].kill();
+            std::fs::remove_dir_all(self.get_data_directory(index)).unwrap();
+        }
+        self.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+        wait_until("the nodes to start", || {
+            (0..self.nodes.len())
+                .all(|index| self.get_node_status(index).is_ok_and(|it| it.node.is_some()))
+        });
+        self.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    }
+
     pub fn get_data_directory(&self, index: usize) -> &Path {
         self.nodes[index].spec.data_dir.as_deref().unwrap()
     }
@@ -108,6 +135,22 @@ impl Drop for TestCluster {
         if std::thread::panicking() {
             self.print_log_tails();
         }
+    }
+}
+
+/// Appends a row in each of the four hours from `start`, and leaves the odd ones as gaps.
+pub async fn append_hours_with_gaps(
+    writer: &jovial_client::WriteHandle,
+    start: jovial_client::Timestamp,
+) {
+    let add_hours = |hours: u64| start + Duration::from_secs(3600 * hours);
+    for hour in 0..4 {
+        let mut append = writer.begin_append();
+        append.write(add_hours(hour), hour.to_string().as_bytes(), b"", 1);
+        if hour % 2 == 1 {
+            append.set_readable_from(add_hours(hour + 1));
+        }
+        append.compare_and_append(writer.upper(), add_hours(hour + 1)).await.unwrap();
     }
 }
 

@@ -409,29 +409,13 @@ fn refuse_only_the_interval_that_a_forced_recovery_lost() {
     cluster.run(&["collection", "create", "t/a"]);
     let backup = start_backup(&cluster, &location);
     let kept = cluster.commit_row("t/a", "kept", "");
-    let list_applied = |index| {
-        let replicas = cluster.get_node_status(index).unwrap().replicas;
-        Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
-    };
-    let committed = [1, 2].map(list_applied);
-    wait_until("node 0 to have the row", || {
-        let own = list_applied(0);
-        committed.iter().all(|other| own.iter().zip(other).all(|(own, other)| own >= other))
-    });
+    cluster.wait_for_first_node();
     cluster.nodes[0].kill();
     cluster.run(&["collection", "create", "t/lost"]);
     cluster.commit_row("t/lost", "lost", "");
     let lost = cluster.commit_row("t/a", "lost", "");
     wait_for_coverage(&backup, lost);
-    for index in 1..3 {
-        cluster.nodes[index].kill();
-        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
-    }
-    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
-    wait_until("the nodes to start", || {
-        (0..3).all(|index| cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
-    });
-    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
+    cluster.recover_from_first_node();
     cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
     cluster.run(&["collection", "create", "t/new"]);
     cluster.commit_row("t/new", "new", "");
@@ -575,15 +559,7 @@ async fn restore_the_future_gaps_of_a_source_and_keep_stopped_views_stopped() {
         lease.open_writer(&client.create_collections(&[spec]).await.unwrap()[0]).await.unwrap();
     let present = client.get_timestamp().await.unwrap();
     let add_hours = |hours: u64| present + Duration::from_secs(3600 * hours);
-    // Each hour has a row, and the odd ones are gaps.
-    for hour in 0..4 {
-        let mut append = writer.begin_append();
-        append.write(add_hours(hour), hour.to_string().as_bytes(), b"", 1);
-        if hour % 2 == 1 {
-            append.set_readable_from(add_hours(hour + 1));
-        }
-        append.compare_and_append(writer.upper(), add_hours(hour + 1)).await.unwrap();
-    }
+    common::append_hours_with_gaps(&writer, present).await;
     for (view, input) in
         [("t/own", "t/input"), ("t/foreign", "other/input"), ("t/live", "other/kept")]
     {
