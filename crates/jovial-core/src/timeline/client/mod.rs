@@ -632,7 +632,10 @@ impl TimelineClient {
             if is_urgent || state != peer.sent.0 && addressed.contains(node) {
                 let owed_batches = std::mem::take(&mut peer.owed_batches);
                 let report = report.clone().map(|report| {
-                    let batches = owed_batches.into_iter().chain(peer.batch).chain([self.batch]);
+                    // Only a leader that gets a request now, or a hub, waits for this node's batch.
+                    let is_awaited = addressed.contains(node) || self.view.is_replica(*node);
+                    let own_batch = is_awaited.then_some(self.batch);
+                    let batches = owed_batches.into_iter().chain(peer.batch).chain(own_batch);
                     Report { batches: batches.collect(), ..report }
                 });
                 let (request, is_deferrable) = (peer.request.take(), !is_urgent);
