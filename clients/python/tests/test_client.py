@@ -502,7 +502,6 @@ def test_keep_turn_while_slow_plan_runs(cluster: Cluster, table: str) -> None:
         client.read_then_write([table], wait_for_other_write)
 
 
-@pytest.mark.xfail(raises=jovial.ConflictError, strict=True, reason="a turn ends within 5 s")
 def test_commit_plan_that_outlasts_longest_turn(cluster: Cluster, table: str) -> None:
     def write_after_other(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
         write = pool.submit(commit_row, client, table, "other")

@@ -63,6 +63,7 @@ fn keep_promises_under_overlapping_faults() {
         "checked changes by key",
         "closed sources",
         "commits during a re-creation",
+        "increments under a lock",
         "interrupted restores",
         "commits of streams",
         "fenced streams",

@@ -175,7 +175,10 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 lease_token,
                 reservation: sequence,
                 ranges: ranges.collect(),
-                extension: None,
+                action: jovial_proto::lock::LockAction::Acquire {
+                    updates_after: Some(Timestamp::MIN),
+                },
+                timeout: Duration::ZERO,
             })
         }),
         ("set metadata", MAX_METADATA_BYTES, &|count, attempt| {

@@ -201,7 +201,8 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             lease_token,
             reservation: 1,
             ranges: vec![(collection, KeyRange::all())],
-            extension: None,
+            action: jovial_proto::lock::LockAction::Acquire { updates_after: Some(Timestamp::MIN) },
+            timeout: Duration::ZERO,
         }),
         Request::Frontier(FrontierRequest::Subscribe {
             partitions: vec![subscription],

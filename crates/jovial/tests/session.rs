@@ -299,6 +299,24 @@ async fn end_reservations_of_killed_session() {
 }
 
 #[tokio::test]
+async fn bound_wait_for_queued_turns_of_paused_caller() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ReadRequest { targets, reserve: true, ..Default::default() };
+    // None of them commits, and their timeouts of 250 ms add up to more than `TIMEOUT`.
+    let mut reads = JoinSet::new();
+    for (mut session, request) in vec![(session.clone(), request.clone()); 800] {
+        reads.spawn(async move { session.read(request).await.is_ok() });
+    }
+    let read_all = async {
+        session.read(request).await.unwrap();
+        reads.join_all().await
+    };
+    assert!(!timeout(TIMEOUT, read_all).await.unwrap().contains(&false));
+}
+
+#[tokio::test]
 async fn raise_retention_of_key_table_with_that_of_keys() {
     let (mut fleet, _) = start_store().await;
     let spec = CollectionSpec::table("t/_idempotency").with_retention(Duration::from_secs(1));
@@ -389,7 +407,7 @@ async fn report_no_conflict_for_commit_without_conditions() {
     let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
     session.commit(create_commit("first", 1)).await.unwrap();
     let keys = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
-    // The turn makes the precondition on the unused key conflict.
+    // The lock makes the precondition on the unused key conflict.
     let _reservation = fleet.lease.reserve(&[ReadTarget::all(&keys)]).await.unwrap();
     assert!(!session.commit(create_commit("second", 1)).await.unwrap().into_inner().is_duplicate);
 }

@@ -5,6 +5,7 @@ import copy
 import functools
 import itertools
 import os
+import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ from jovial._errors import CompactedError, ConflictError, InvalidError, JovialEr
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_request
 from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
+from jovial._monitor import start_thread
 from jovial._offset_versions import OffsetVersions
 from jovial._savepoint import Savepoint, decode_savepoint
 from jovial._snapshot_cache import SnapshotCache
@@ -55,11 +57,13 @@ from jovial.v1 import session_pb2 as api
 T = TypeVar("T")
 
 MIN_EXTENDED_PLAN_SECS = 0.05
-MAX_EXTENDED_PLAN_SECS = 4.5
-"""A longer plan would overrun an extended turn, and only delay the other writers."""
+MAX_EXTENDED_PLAN_SECS = 60
+"""A longer plan would overrun its locks, and only delay the other writers."""
 EXTENSION_FACTOR = 4
 """An extension allows for a plan that takes this multiple of the previous one's duration."""
-TURN_TIMEOUT_MS = 250
+LOCK_TIMEOUT_SECS = 0.25
+MAX_EXTENSION_SECS = 4.75
+EXTENSION_INTERVAL_SECS = 1
 RESERVATION_CALL_TIMEOUT_SECS = 1
 
 
@@ -155,13 +159,13 @@ class Client:
                 pages = self._read_updates_or_contents(request)
                 timestamp = pages[0].timestamp
                 if request.reserve:
-                    # The wait for a turn does not age the snapshot.
+                    # The wait for the locks does not age the snapshot.
                     started_at = time.monotonic()
                 if not is_held:
                     hold_snapshot = functools.partial(acquire_hold, timestamp=timestamp)
                     stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
                 with (
-                    self._extend_turn(pages[0].reservation, plan_secs),
+                    self._keep_locks(pages[0].reservation, plan_secs),
                     Transaction(self._route, None, pages[0].reservation) as transaction,
                 ):
                     plan_started_at = time.monotonic()
@@ -466,20 +470,35 @@ class Client:
         ]
 
     @contextlib.contextmanager
-    def _extend_turn(self, reservation: int, plan_secs: float) -> Iterator[None]:
-        """Extends the turn until the block ends, if a plan that takes `plan_secs` needs that."""
+    def _keep_locks(self, reservation: int, plan_secs: float) -> Iterator[None]:
+        """Extends `reservation` until the block ends, if a plan of `plan_secs` needs that."""
         if not (reservation and MIN_EXTENDED_PLAN_SECS <= plan_secs < MAX_EXTENDED_PLAN_SECS):
             yield
             return
         query, timeout = self._route.query, RESERVATION_CALL_TIMEOUT_SECS
-        duration_ms = TURN_TIMEOUT_MS + int(EXTENSION_FACTOR * plan_secs * 1000)
-        extension = api.ExtendReservationRequest(reservation=reservation, duration_ms=duration_ms)
-        try:
-            # Without the turn, the commit is still exact or refused.
+        end = time.monotonic() + LOCK_TIMEOUT_SECS + EXTENSION_FACTOR * plan_secs
+        has_ended = threading.Event()
+
+        def extend_locks() -> bool:
+            """Returns whether a further extension is needed."""
+            remaining_secs = max(end - time.monotonic(), 0)
+            duration_ms = int(min(remaining_secs, MAX_EXTENSION_SECS) * 1000)
+            request = api.ExtendReservationRequest(reservation=reservation, duration_ms=duration_ms)
+            # Without the locks, the commit is still exact or refused.
             with contextlib.suppress(JovialError):
-                query(extension, api.ExtendReservationResponse, timeout)
+                query(request, api.ExtendReservationResponse, timeout)
+            return remaining_secs > MAX_EXTENSION_SECS
+
+        def extend_periodically() -> None:
+            while not has_ended.wait(EXTENSION_INTERVAL_SECS) and extend_locks():
+                pass
+
+        try:
+            if extend_locks():
+                start_thread(extend_periodically)
             yield
         finally:
+            has_ended.set()
             with contextlib.suppress(JovialError):
                 release = api.ReleaseReservationRequest(reservation=reservation)
                 query(release, api.ReleaseReservationResponse, timeout)

@@ -119,6 +119,10 @@ pub(super) struct Heartbeat {
 }
 
 impl Heartbeat {
+    pub fn runtime(&self) -> &tokio::runtime::Handle {
+        self.lane.0.runtime()
+    }
+
     /// Starts to renew the lease of `grant`, which was requested at `sent_at`.
     pub fn start(
         client: &Client,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use jovial_proto::lock::LockUpdates;
 use jovial_proto::read::{QueryOptions, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, RowsBuilder};
 
@@ -35,18 +36,18 @@ impl Client {
     }
 
     /// Reads `targets` at the latest time. `previous` is an earlier read of the same targets.
-    /// A read of updates is not subject to its tenant's share of reads, so a turn always uses one.
+    /// A read of updates is not subject to its tenant's share of reads, so a lock's owner always uses one.
     pub(crate) async fn read_latest(
         &self,
         targets: &[ReadTarget],
         previous: Option<Snapshot>,
-        has_turn: bool,
+        has_lock: bool,
     ) -> Result<Snapshot> {
         let is_large = |snapshot: &Snapshot| {
             let chunks = snapshot.rows_by_target.iter().flatten();
             chunks.map(Rows::byte_count).sum::<usize>() >= MIN_REFRESHED_BYTES
         };
-        if let Some(previous) = previous.filter(|previous| has_turn || is_large(previous)) {
+        if let Some(previous) = previous.filter(|previous| has_lock || is_large(previous)) {
             match Box::pin(self.refresh_snapshot(targets, previous)).await {
                 Err(error) if error.kind == ErrorKind::Compacted => {}
                 result => return result,
@@ -91,6 +92,20 @@ impl Client {
             .map(|(contents, updates)| apply_updates(contents, &updates))
             .collect::<Result<_>>()?;
         Ok(Snapshot { rows_by_target, ..updates })
+    }
+}
+
+impl Snapshot {
+    /// Adds the updates that came with a lock on `targets`, which have no shards.
+    pub(crate) fn apply_grant(self, targets: &[ReadTarget], grant: LockUpdates) -> Result<Self> {
+        let updates = BTreeMap::from_iter(grant.updates);
+        let update_target = |(contents, target): (Vec<Rows>, &ReadTarget)| {
+            let rows = updates.get(&target.collection.id()).into_iter().flat_map(Rows::iter);
+            apply_updates(contents, &[rows.filter(|row| target.range.contains(row.key)).collect()])
+        };
+        let rows_by_target = self.rows_by_target.into_iter().zip(targets).map(update_target);
+        let rows_by_target = rows_by_target.collect::<Result<_>>()?;
+        Ok(Self { timestamp: grant.timestamp, rows_by_target, ..self })
     }
 }
 

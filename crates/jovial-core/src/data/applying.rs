@@ -106,6 +106,9 @@ impl DataPlane {
             );
         }
         effects.into_iter().for_each(|effect| replica.handle_effect(group, effect, outputs));
+        if let Some(leader) = &mut replica.leader {
+            leader.proposals.answer_grants(now.monotonic, &replica.state, &mut self.outbox);
+        }
     }
 
     /// Tells those who are not the leader's caller. `Forgotten` speaks of one send, and is not for them.

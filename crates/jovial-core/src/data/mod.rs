@@ -384,9 +384,7 @@ impl DataPlane {
 
     fn cancel_reservations(&mut self, owner: (Option<NodeId>, ConnectionId)) {
         for leader in self.partitions.values_mut().filter_map(|replica| replica.leader.as_mut()) {
-            for caller in leader.proposals.cancel_turns(owner) {
-                self.outbox.reject(caller, Rejection::Unknown);
-            }
+            leader.proposals.locks.release_connection(owner.0, owner.1);
         }
     }
 

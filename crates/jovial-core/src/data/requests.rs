@@ -17,7 +17,7 @@ use super::{
 };
 use crate::partition::{Command, Transaction, TransactionId};
 use crate::timeline::Batch;
-use crate::transaction::Reservation;
+use crate::transaction::{LockId, LockRequest};
 use crate::{Caller, Monotonic, Now};
 
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -425,21 +425,18 @@ impl DataPlane {
                 let responder = Responder::Holds(caller, collections, after);
                 self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
             }
-            DataRequest::Reserve { partition, lease_token, reservation, ranges, extension }
-                if ranges.is_empty() =>
-            {
-                let id = (lease_token.lease, reservation);
-                self.get_leader(partition)?.proposals.renew_turn(now.monotonic, id, extension);
-                self.outbox.send(Outgoing::Reply(caller, Ok(DataResponse::Reserved)));
-            }
-            DataRequest::Reserve { partition, lease_token, reservation, ranges, extension } => {
-                let reservation = Reservation {
-                    id: (lease_token.lease, reservation),
-                    owner: (caller.gateway, caller.connection),
-                    ranges: ranges.into_iter().collect(),
-                    extension,
-                };
-                self.get_leader(partition)?.proposals.request_turn(reservation, caller);
+            DataRequest::Reserve {
+                partition,
+                lease_token,
+                reservation,
+                ranges,
+                action,
+                timeout,
+            } => {
+                let id = LockId { number: reservation, lease: lease_token.lease };
+                let ranges = ranges.into_iter().collect();
+                let request = LockRequest { id, caller, action, ranges, timeout };
+                self.get_leader(partition)?.proposals.handle_lock_request(now.monotonic, request);
             }
         }
         Ok(())

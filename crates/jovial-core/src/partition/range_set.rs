@@ -1,7 +1,7 @@
 //! Key ranges of several tables, indexed so that a row is tested in logarithmic time.
 
 use jovial_proto::data::TransactionPart;
-use jovial_types::{CollectionId, KeyRange, Rows};
+use jovial_types::{CollectionId, KeyRange, Row, Rows};
 
 /// Disjoint ranges in order of table and start.
 #[derive(Clone, Debug, Default)]
@@ -36,10 +36,6 @@ impl RangeSet {
         &remaining[..remaining.partition_point(|(other, _)| *other == table)]
     }
 
-    pub fn selects_no_key(&self) -> bool {
-        self.0.iter().all(|(_, range)| range.end.as_ref() == Some(&range.start))
-    }
-
     pub fn iter_tables(&self) -> impl Iterator<Item = CollectionId> {
         self.0.chunk_by(|left, right| left.0 == right.0).map(|ranges| ranges[0].0)
     }
@@ -48,15 +44,14 @@ impl RangeSet {
         !self.get_ranges(table).is_empty()
     }
 
-    /// Iterates over the keys of `rows` that lie in a range of `table`.
-    pub fn select_keys<'a>(
+    /// Iterates over those of `rows` that lie in a range of `table`.
+    pub fn select_rows<'a>(
         &'a self,
         table: CollectionId,
         rows: &'a Rows,
-    ) -> impl Iterator<Item = &'a [u8]> {
+    ) -> impl Iterator<Item = Row<'a>> {
         let ranges = self.get_ranges(table);
-        let keys = rows.iter().take_while(|_| !ranges.is_empty()).map(|row| row.key);
-        keys.filter(|key| {
+        rows.iter().take_while(|_| !ranges.is_empty()).filter(|Row { key, .. }| {
             let index = ranges.partition_point(|(_, range)| *range.start <= **key);
             index > 0 && ranges[index - 1].1.contains(key)
         })
@@ -67,7 +62,7 @@ impl RangeSet {
     pub fn find_written_table(&self, part: &TransactionPart) -> Option<CollectionId> {
         let staged = part.staged_writes.iter().map(|(table, _)| *table);
         let inline =
-            part.writes.iter().filter(|(id, rows)| self.select_keys(*id, rows).next().is_some());
+            part.writes.iter().filter(|(id, rows)| self.select_rows(*id, rows).next().is_some());
         staged.filter(|table| self.has_table(*table)).chain(inline.map(|(table, _)| *table)).min()
     }
 
@@ -87,7 +82,6 @@ impl RangeSet {
 
 #[cfg(test)]
 mod tests {
-    use jovial_types::Row;
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -108,7 +102,7 @@ mod tests {
             let of_table = || ranges.iter().filter(|(other, _)| *other == table);
             let rows = Rows::from_iter([Row { key: &probe.start, value: b"", diff: 1 }]);
             assert_eq!(
-                set.select_keys(table, &rows).next().is_some(),
+                set.select_rows(table, &rows).next().is_some(),
                 of_table().any(|(_, range)| range.contains(&probe.start))
             );
             assert_eq!(

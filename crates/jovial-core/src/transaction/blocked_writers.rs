@@ -7,10 +7,11 @@
 //! that order, so no two transactions refuse each other.
 
 use jovial_proto::data::{Mutation, TransactionPart};
+use jovial_proto::lock::MIN_LOCK_TIMEOUT;
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 
-use super::reservations::{ReservationId, TURN_TIMEOUT};
+use super::locks::LockId;
 use crate::Monotonic;
 use crate::partition::{Applied, Command, Decision, RangeSet, Transaction, TransactionId, Vote};
 
@@ -21,7 +22,7 @@ enum Write {
 }
 
 /// The lower one goes first. It is the same for all parts and attempts of a transaction. Those with
-/// a reservation precede the others and are in the order of their turns, since a turn refuses writes too.
+/// a reservation precede the others and are in the order of their locks, since a lock refuses writes too.
 type Priority = (u64, Timestamp, LeaseId, u64);
 
 fn get_priority(transaction: &Transaction) -> Priority {
@@ -46,9 +47,9 @@ struct BlockedWriter {
 }
 
 impl BlockedWriter {
-    fn get_reservation_id(&self) -> Option<ReservationId> {
+    fn get_reservation_id(&self) -> Option<LockId> {
         let Write::Rows(part) = &self.write else { return None };
-        part.reservation.map(|number| (self.id.lease, number))
+        part.reservation.map(|number| LockId { number, lease: self.id.lease })
     }
 
     /// Returns whether `transaction` is this writer. A retry has another sequence number.
@@ -94,10 +95,10 @@ impl BlockedWriters {
             Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)))
                 if transaction.is_conditional =>
             {
-                now + TURN_TIMEOUT
+                now + MIN_LOCK_TIMEOUT
             }
             // Another participant may still abort it.
-            Applied::Vote(Vote::Yes { .. }) if index.is_some() => now + TURN_TIMEOUT,
+            Applied::Vote(Vote::Yes { .. }) if index.is_some() => now + MIN_LOCK_TIMEOUT,
             _ => return drop(index.map(|index| self.0.remove(index))),
         };
         let write = Write::Rows(transaction.part.clone());
@@ -111,17 +112,17 @@ impl BlockedWriters {
     }
 
     /// Removes the writer with the reservation `id`, which will not be sent again.
-    pub fn remove_reserved(&mut self, id: ReservationId) {
+    pub fn remove_reserved(&mut self, id: LockId) {
         self.0.retain(|writer| writer.get_reservation_id() != Some(id));
     }
 
     /// Returns whether a yes on `transaction` would guard what an earlier writer waits for. If it
-    /// has a turn, only writers with a reservation count.
+    /// has a lock, only writers with a reservation count.
     pub fn is_obstructed_by(
         &self,
         now: Monotonic,
         transaction: &Transaction,
-        has_turn: bool,
+        has_lock: bool,
     ) -> bool {
         if self.0.is_empty() || transaction.participants.is_empty() {
             return false;
@@ -130,7 +131,7 @@ impl BlockedWriters {
             (RangeSet::from_preconditions(&transaction.part), &transaction.part.metadata_versions);
         let priority = Some(get_priority(transaction));
         let writers = self.0.iter().filter(|it| now < it.expires_at && it.priority < priority);
-        let writers = writers.filter(|it| !has_turn || it.get_reservation_id().is_some());
+        let writers = writers.filter(|it| !has_lock || it.get_reservation_id().is_some());
         writers.filter(|writer| !writer.matches(transaction)).any(|writer| match &writer.write {
             Write::Rows(part) => ranges.find_written_table(part).is_some(),
             Write::Metadata(collection) => versions.iter().any(|(id, _)| id == collection),
@@ -184,7 +185,7 @@ mod tests {
         writers.record_result(START, &Command::Transaction(build_share(1, "a", "a")), &aborted);
         let (guard, retry) = (build_share(2, "a", "z"), build_share(3, "a", "a"));
         assert!(writers.is_obstructed_by(START, &guard, false));
-        assert!(!writers.is_obstructed_by(START + TURN_TIMEOUT, &guard, false));
+        assert!(!writers.is_obstructed_by(START + MIN_LOCK_TIMEOUT, &guard, false));
         assert!(!writers.is_obstructed_by(START, &build_share(4, "b", "z"), false));
         assert!(!writers.is_obstructed_by(START, &retry, false));
 
@@ -221,7 +222,7 @@ mod tests {
         let mut writers = BlockedWriters::default();
         writers.record_result(START, &Command::Transaction(reserved), &aborted);
         assert!(writers.is_obstructed_by(START, &older, false));
-        writers.remove_reserved((LeaseId(1), 7));
+        writers.remove_reserved(LockId { number: 7, lease: LeaseId(1) });
         assert!(!writers.is_obstructed_by(START, &older, false));
     }
 
@@ -235,7 +236,7 @@ mod tests {
         };
         let command = Command::Mutate(Attempt { sequence: 2, ..guard.attempt }, mutation);
         writers.record_result(START, &command, &Applied::Blocked);
-        assert!(writers.is_obstructed_by(START + 100 * TURN_TIMEOUT, &guard, false));
+        assert!(writers.is_obstructed_by(START + 100 * MIN_LOCK_TIMEOUT, &guard, false));
         writers.record_result(START, &command, &Applied::Outcome(Ok(Outcome::MetadataVersion(1))));
         assert!(!writers.is_obstructed_by(START, &guard, false));
     }

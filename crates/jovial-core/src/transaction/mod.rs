@@ -3,14 +3,16 @@
 
 mod blocked_writers;
 mod coordinator;
+mod lock_updates;
+mod locks;
 mod recent_writes;
 mod recovery;
-mod reservations;
 mod votes;
 
 pub use blocked_writers::BlockedWriters;
 pub use coordinator::{Coordinator, CoordinatorAction};
+pub use lock_updates::collect_updates;
+pub use locks::{LockAnswer, LockId, LockRequest, LockTable, WriteVerdict};
 pub use recent_writes::RecentWrites;
 pub use recovery::RecoveryTimer;
-pub use reservations::{Reservation, ReservationId, ReservationQueue};
 pub use votes::VoteTable;

@@ -1,11 +1,11 @@
 //! The leader's record of recent table writes, against which it checks preconditions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::Precondition;
-use jovial_types::{CollectionId, Error, ErrorKind, Rows, Timestamp};
+use jovial_types::{CollectionId, Error, ErrorKind, Row, Rows, RowsBuilder, Timestamp};
 
 use crate::partition::RangeSet;
 
@@ -14,6 +14,8 @@ const MAX_AGE: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 4 << 20;
 /// The bytes of rows and the comparisons of ranges that one check may take: about a millisecond.
 const MAX_CHECK_COST: usize = 512 << 10;
+/// More updates than this need a read, which is paged and admitted by its size.
+const MAX_LISTED_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 struct Write {
@@ -83,6 +85,28 @@ impl RecentWrites {
         self.complete_after = self.complete_after.max(timestamp);
     }
 
+    /// Returns every update in `ranges` above `after`, or `None` if it lacks some or they are many.
+    pub fn list_updates(
+        &self,
+        ranges: &RangeSet,
+        after: Timestamp,
+    ) -> Option<Vec<(CollectionId, Rows)>> {
+        let (mut updates, mut remaining_cost) = (BTreeMap::<_, RowsBuilder>::new(), MAX_CHECK_COST);
+        let mut remaining_bytes = MAX_LISTED_BYTES;
+        let writes = self.writes.iter().rev().take_while(|write| write.closed > after);
+        for write in writes.filter(|it| it.timestamp > after && ranges.has_table(it.table)) {
+            let rows = write.rows.as_ref()?;
+            remaining_cost = remaining_cost.checked_sub(rows.byte_count())?;
+            for Row { key, value, diff } in ranges.select_rows(write.table, rows) {
+                remaining_bytes =
+                    remaining_bytes.checked_sub(key.len() + value.len() + size_of_val(&diff))?;
+                updates.entry(write.table).or_default().push(key, value, diff);
+            }
+        }
+        let updates = updates.into_iter().map(|(table, rows)| (table, rows.finish()));
+        (after >= self.complete_after).then(|| updates.collect())
+    }
+
     /// Checks `reads`, whose ranges are `ranges`, against the applied writes. `reads` need not have
     /// those whose table has had no write since the read.
     pub fn check_preconditions(
@@ -104,8 +128,8 @@ impl RecentWrites {
                 None => charge(reads.len()).and_then(|()| write.check_key(None, reads))?,
                 Some(rows) => {
                     charge(rows.byte_count())?;
-                    for key in ranges.select_keys(write.table, rows) {
-                        write.check_key(Some(key), reads)?;
+                    for row in ranges.select_rows(write.table, rows) {
+                        write.check_key(Some(row.key), reads)?;
                         charge(reads.len())?;
                     }
                 }

@@ -34,7 +34,9 @@ const PREFETCH_PAGE_COUNT: usize = 6;
 const BUFFERED_PAGE_COUNT: usize = 10;
 /// No more partitions are counted, so that any one call fits in a tenant's share.
 const MAX_COUNTED_PARTITIONS: usize = 16;
-/// Longer than an extended reservation lasts in the store.
+/// How long a paused caller keeps its locks at most.
+const MAX_EXTENSION: Duration = Duration::from_millis(4750);
+/// Longer than `MAX_EXTENSION`.
 const EXTENDED_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -125,7 +127,7 @@ impl Session {
             None => self.client.scan_with(&targets, time, options).await?,
             Some(after) => self.client.scan_updates_with(&targets, after, time, options).await?,
         };
-        // After an earlier error, the turn ends at once.
+        // After an earlier error, the locks are released at once.
         let reservation =
             reservation.map_or(Ok(0), |handle| self.reservations.insert_handle(caller, handle))?;
         let timestamp = scan.timestamp();
@@ -172,7 +174,7 @@ impl Session {
         request: api::ExtendReservationRequest,
     ) -> Result<api::ExtendReservationResponse> {
         let (id, timeout) = (request.reservation, EXTENDED_RESERVATION_TIMEOUT);
-        let duration = Duration::from_millis(request.duration_ms.into());
+        let duration = Duration::from_millis(request.duration_ms.into()).min(MAX_EXTENSION);
         let extend = |reservation: &mut Reservation| reservation.extend_turn(duration);
         if let Some(extension) = self.reservations.update_handle(caller, id, timeout, extend) {
             extension.await;

@@ -13,7 +13,7 @@ use jovial_client::{
 
 use super::process::{Process, classify_error};
 use super::reads::Contents;
-use super::writes::{Writer, write_updates};
+use super::writes::{Writer, contention, write_updates};
 use super::{COLLECTIONS, RETRY_INTERVAL};
 use crate::scenario::Profile;
 
@@ -188,10 +188,16 @@ pub async fn run_log_streams(process: &Process) {
     }
 }
 
-/// Moves the streams' own tables, and those of `keyed`, which the other moves leave alone.
+/// Moves the streams' own tables, and those of `keyed` and `contention`, which the other moves leave alone.
 async fn run_stream_moves(operator: &Process) {
-    let names =
-        [RECORDED_STREAM, LOG_STREAM, LOG_TABLE, super::keyed::TABLES[0], super::keyed::SOURCE];
+    let names = [
+        RECORDED_STREAM,
+        LOG_STREAM,
+        LOG_TABLE,
+        super::keyed::TABLES[0],
+        super::keyed::SOURCE,
+        contention::TABLES[0],
+    ];
     loop {
         operator.simulation.sleep_about(10 * RETRY_INTERVAL).await;
         let _ =
@@ -210,6 +216,7 @@ pub fn spawn_writers(operator: &Rc<Process>, sessions: [&Rc<Process>; 2]) -> Vec
         2 => sessions.map(|it| it.spawn_for_fault_phase(run_log_streams)),
         3 => sessions.map(|it| it.spawn_for_fault_phase(super::keyed::run_keyed_changes)),
         4 => sessions.map(|it| it.spawn_for_fault_phase(super::keyed::run_source_appends)),
+        5 => sessions.map(|it| it.spawn_for_fault_phase(contention::run_hot_counters)),
         _ => return Vec::new(),
     });
     if simulation.scenario.has_moves {

@@ -1,5 +1,7 @@
 //! Transactions and appends. Every inserted value is unique, and is retracted at most once.
 
+pub mod contention;
+
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -304,8 +306,11 @@ impl<'a> Writer<'a> {
     /// appends past it.
     async fn append_for_reader(&self, handle: &WriteHandle, timestamp: Timestamp) -> Result<()> {
         let (process, source, above) = (self.process, handle.source(), handle.upper().previous());
-        let (sources, time) = (std::slice::from_ref(source), ReadTime::At(timestamp));
-        let read = process.read_snapshot(sources, time);
+        // The checker would take the refusal of an offset without its version for a compaction.
+        let sources =
+            process.client.attach_history_versions(std::slice::from_ref(source), timestamp);
+        let sources = sources.await?;
+        let read = process.read_snapshot(&sources, ReadTime::At(timestamp));
         let append = async {
             let wait = process.client.wait_for_reader(source, above);
             let mut upper = timestamp.next();

@@ -1,12 +1,15 @@
-//! Turns on contended keys.
+//! Locks on contended keys.
 
-use jovial_client::{Reservation, Transaction};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use jovial_client::{Reservation, StreamOptions, Transaction};
 use tokio::task::JoinSet;
 
 use super::*;
 
 const KEY: &str = "key";
-/// Two without a turn, and a few turns that an older caller or a stalled machine may spoil.
+/// One without a lock, and a few locks that an older caller or a stalled machine may spoil.
 const MAX_PLAN_COUNT: usize = 8;
 
 fn build_targets(tables: &[&Collection]) -> Vec<ReadTarget> {
@@ -93,7 +96,7 @@ async fn reserve_on_the_new_partition_of_a_moved_table() {
     assert_ne!(
         table.partition(),
         origin,
-        "the turn is on a partition that does not have the table"
+        "the lock is on a partition that does not have the table"
     );
 }
 
@@ -116,7 +119,7 @@ async fn name_the_wait_for_a_turn_in_its_timeout() {
     let table = &fixture.create_table("a/table").await;
     let stale_timestamp = commit_key(&fixture.lease, &[table], KEY).await.unwrap();
     commit_key(&fixture.lease, &[table], KEY).await.unwrap();
-    // Each of these turns runs out, so together they outlast the timeout below.
+    // Each of these locks times out, so together they outlast the timeout below.
     let mut owners = JoinSet::new();
     for _ in 0..60 {
         let options = LeaseOptions::new(OwnerKind::Client, "owner");
@@ -130,7 +133,7 @@ async fn name_the_wait_for_a_turn_in_its_timeout() {
         Ok(())
     });
     let error = result.await.unwrap_err();
-    assert!(error.message.contains("waiting for a turn"), "{error}");
+    assert!(error.message.contains("waiting for a lock"), "{error}");
     assert!(!error.message.contains("no reachable leader"), "{error}");
 }
 
@@ -141,8 +144,8 @@ async fn keep_turn_while_a_slow_plan_runs() {
     let (targets, mut plan_count) = (build_targets(&[table]), 0);
     let result = lease.read_then_write(&targets, |_, transaction| {
         plan_count += 1;
-        assert!(plan_count <= MAX_PLAN_COUNT, "the slow plan lost each of its turns");
-        // The plan lasts until a competing write commits, and less than the 5 s of a renewed turn.
+        assert!(plan_count <= MAX_PLAN_COUNT, "the slow plan lost each of its locks");
+        // The plan lasts until a competing write commits, or for 4 s.
         let write = tokio::time::timeout(Duration::from_secs(4), async {
             commit_key(lease, &[table], KEY).await.unwrap()
         });
@@ -151,4 +154,102 @@ async fn keep_turn_while_a_slow_plan_runs() {
         Ok(())
     });
     result.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn count_every_increment_of_hot_keys() {
+    const CALLER_COUNT: u64 = 24;
+    const INCREMENT_COUNT: u64 = 10;
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.create_separate_tables().await;
+    let increment = async |tables: &[&Collection]| {
+        // The overlapping targets each get the updates that come with a lock.
+        let mut targets = build_targets(tables);
+        targets.push(ReadTarget::all(tables[0]));
+        let result = fixture.lease.read_then_write(&targets, |snapshot, transaction| {
+            assert!(snapshot.rows(0).eq(snapshot.rows(tables.len())));
+            for (index, table) in tables.iter().enumerate() {
+                let old = snapshot.rows(index).next().map(|row| row.value);
+                old.inspect(|old| transaction.write(table, KEY.as_bytes(), old, -1));
+                let counter = old.map_or(0, |old| u64::from_be_bytes(old.try_into().unwrap()));
+                transaction.write(table, KEY.as_bytes(), &(counter + 1).to_be_bytes(), 1);
+            }
+            Ok(())
+        });
+        result.await.unwrap();
+    };
+    let run_caller = async |index: u64| {
+        for _ in 0..INCREMENT_COUNT {
+            increment(&[first, second][..1 + index as usize % 2]).await;
+        }
+    };
+    futures::future::join_all((0..CALLER_COUNT).map(run_caller)).await;
+    let snapshot = fixture.client.read(&build_targets(&[first, second]), ReadTime::Latest).await;
+    let (snapshot, total) = (snapshot.unwrap(), CALLER_COUNT * INCREMENT_COUNT);
+    for (index, expected) in [total, total / 2].into_iter().enumerate() {
+        let rows = Vec::from_iter(snapshot.rows(index).map(|row| (row.value, row.diff)));
+        assert_eq!(rows, [(&expected.to_be_bytes()[..], 1)]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn admit_writes_to_keys_that_are_always_locked() {
+    let fixture = Fixture::start().await;
+    let tables = fixture.create_separate_tables().await;
+    let mut owners = JoinSet::new();
+    let (sender, mut grants) = tokio::sync::mpsc::unbounded_channel();
+    for table in tables.iter().cycle().take(6) {
+        let (lease, table, sender) = (fixture.lease.clone(), table.clone(), sender.clone());
+        owners.spawn(async move {
+            loop {
+                let mut reservation = reserve_key(&lease, &table).await;
+                reservation.extend_turn(TIMEOUT).await;
+                let _ = sender.send(table.clone());
+                // Longer than a write waits at the leader.
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+        });
+    }
+    let first_locked = grants.recv().await;
+    while grants.recv().await == first_locked {}
+    let mut stream = fixture.lease.open_stream(StreamOptions::default()).await.unwrap();
+    for written in [&[&tables[0]][..], &[&tables[0], &tables[1]]] {
+        commit_key(&fixture.lease, written, KEY).await.unwrap();
+        let mut transaction = fixture.lease.begin_transaction();
+        written.iter().for_each(|table| transaction.write(table, KEY.as_bytes(), b"value", 1));
+        stream.submit(transaction).await.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn keep_lock_while_a_plan_blocks_its_runtime_for_longer_than_the_timeout() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let (config, has_committed) =
+        (build_config(&fixture.cluster), Arc::new(AtomicBool::new(false)));
+    let (should_stop, (sender, writes)) = (has_committed.clone(), std::sync::mpsc::channel());
+    let write_repeatedly = async move {
+        let client = Client::connect(config).await.unwrap();
+        let lease =
+            client.open_lease(LeaseOptions::new(OwnerKind::Client, "writer")).await.unwrap();
+        let table = client.resolve_collection("a/table").await.unwrap();
+        while !should_stop.load(Ordering::Relaxed) {
+            let _ = sender.send(commit_key(&lease, &[&table], KEY).await.unwrap());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let writer =
+        std::thread::spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(write_repeatedly));
+    let (targets, mut is_first_plan) = (build_targets(&[table]), true);
+    let result = fixture.lease.read_then_write(&targets, move |snapshot, transaction| {
+        if std::mem::take(&mut is_first_plan) {
+            writes.iter().find(|timestamp| *timestamp > snapshot.timestamp());
+        }
+        std::thread::sleep(Duration::from_millis(5500));
+        transaction.write(table, KEY.as_bytes(), b"value", 1);
+        Ok(())
+    });
+    result.await.unwrap();
+    has_committed.store(true, Ordering::Relaxed);
+    writer.join().unwrap();
 }

@@ -223,7 +223,8 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
         lease_token: fixture.begin_attempt().lease_token,
         reservation: 1,
         ranges: vec![(TABLE, KeyRange::all())],
-        extension: None,
+        action: jovial_proto::lock::LockAction::Acquire { updates_after: Some(Timestamp::MIN) },
+        timeout: Duration::ZERO,
     };
     let expected = Rejection::Refused(Refusal::Moved { collection: TABLE });
     assert_eq!(fixture.filter_request(reservation).unwrap_err(), expected);
