@@ -72,10 +72,7 @@ impl DataPlane {
                 self.mirror.server.subscribe(now, from, feeds)
             }
             MirrorMessage::Updates(batch) => {
-                let mut messages = Vec::new();
-                let handle_update = |update| outputs.push(Output::Frontier(update));
-                self.mirror.handle_batch(now, (from, batch), &mut messages, handle_update);
-                self.send_mirror_messages(now, messages, outputs);
+                self.mirror.handle_batch(from, batch, |it| outputs.push(Output::Frontier(it)))
             }
         }
     }

@@ -48,6 +48,11 @@ struct Feed {
     /// A snapshot has arrived, and every batch since then.
     is_continuous: bool,
     table_upper: Timestamp,
+    /// Set from a gap until the next request for a snapshot, or its arrival.
+    is_interrupted: bool,
+    /// Batches that are reordered keep making gaps, so an interrupted feed is requested again at most
+    /// once per `RENEWAL_INTERVAL`.
+    next_request_at: Monotonic,
 }
 
 #[derive(Debug, Default)]
@@ -107,6 +112,14 @@ impl Mirror {
         for (partition, demand) in Vec::from_iter(unsettled.map(|(id, demand)| (*id, *demand))) {
             self.follow_partition((now, published), (partition, demand), replicas);
         }
+        for feed in self.feeds.values_mut() {
+            if feed.is_interrupted && now >= feed.next_request_at {
+                self.last_feed_id = self.last_feed_id.wrapping_add(1);
+                (feed.request.id, feed.is_interrupted) = (self.last_feed_id, false);
+                feed.next_request_at = now + RENEWAL_INTERVAL;
+                self.changed_nodes.insert(feed.node);
+            }
+        }
         self.send_subscriptions(is_renewal_due, messages);
     }
 
@@ -154,8 +167,15 @@ impl Mirror {
     ) {
         self.last_feed_id = self.last_feed_id.wrapping_add(1);
         let request = FeedRequest { partition, id: self.last_feed_id, include_sinces };
-        let table_upper = Timestamp::MIN;
-        let feed = Feed { node, request, opened_at: now, is_continuous: false, table_upper };
+        let feed = Feed {
+            node,
+            request,
+            opened_at: now,
+            is_continuous: false,
+            table_upper: Timestamp::MIN,
+            is_interrupted: false,
+            next_request_at: now,
+        };
         self.feeds.insert(partition, feed);
         self.changed_nodes.insert(node);
     }
@@ -184,27 +204,25 @@ impl Mirror {
     /// Passes the updates of `batch` that the publisher may apply to `handle_update`.
     pub fn handle_batch(
         &mut self,
-        now: Monotonic,
-        (from, batch): (NodeId, UpdateBatch),
-        messages: &mut Messages,
+        from: NodeId,
+        batch: UpdateBatch,
         mut handle_update: impl FnMut(FrontierUpdate),
     ) {
         let UpdateBatch { stream, sequence, updates } = batch;
         let expected = self.expected_batches.insert(from, (stream, sequence.wrapping_add(1)));
         // A new stream sends a snapshot of each feed by itself.
         if expected != Some((stream, sequence)) && sequence > 0 {
-            let feeds = self.feeds.values().filter(|feed| feed.node == from);
-            for request in Vec::from_iter(feeds.map(|feed| feed.request)) {
-                self.open_feed(now, (request.partition, request.include_sinces), from);
+            for feed in self.feeds.values_mut().filter(|feed| feed.node == from) {
+                (feed.is_continuous, feed.is_interrupted) = (false, true);
             }
-            self.send_subscriptions(false, messages);
         }
         for update in updates {
             if let Some(feed) = self.feeds.get_mut(&update.partition)
                 && feed.node == from
                 && (feed.is_continuous || update.is_snapshot)
             {
-                (feed.is_continuous, feed.table_upper) = (true, update.table_upper);
+                (feed.is_continuous, feed.is_interrupted) = (true, false);
+                feed.table_upper = update.table_upper;
                 handle_update(Arc::unwrap_or_clone(update));
             }
         }

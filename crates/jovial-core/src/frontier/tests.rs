@@ -88,13 +88,11 @@ impl Fixture {
 
     /// Returns the updates that the mirror passes on.
     fn deliver_batches(&mut self, batches: Messages) -> Vec<FrontierUpdate> {
-        let (mut updates, mut messages) = (Vec::new(), Vec::new());
+        let mut updates = Vec::new();
         for (_, message) in batches {
             let MirrorMessage::Updates(batch) = message else { panic!("{message:?}") };
-            let handle_update = |update| updates.push(update);
-            self.mirror.handle_batch(self.now, (SERVER, batch), &mut messages, handle_update);
+            self.mirror.handle_batch(SERVER, batch, |update| updates.push(update));
         }
-        self.deliver_subscriptions(messages);
         updates
     }
 
@@ -135,8 +133,22 @@ fn restart_every_feed_after_a_lost_batch() {
     fixture.send_updates(&PARTITIONS[..1]);
     let later = [PARTITIONS[1], PARTITIONS[0]].map(|id| fixture.send_updates(&[id])).concat();
     assert!(fixture.deliver_batches(later).is_empty());
+    assert_eq!(fixture.follow_partitions(100), [(SERVER, 2)]);
     assert_eq!(fixture.exchange_updates(&PARTITIONS), [true, true]);
     assert_eq!(fixture.exchange_updates(&PARTITIONS), [false, false]);
+}
+
+#[test]
+fn pace_the_requests_for_snapshots_while_batches_are_reordered() {
+    let mut fixture = Fixture::new();
+    let mut snapshot_count = 0;
+    for now_ms in 1..=600 {
+        let batches = [fixture.send_updates(&PARTITIONS), fixture.send_updates(&PARTITIONS)];
+        let updates = fixture.deliver_batches(batches.concat().into_iter().rev().collect());
+        snapshot_count += updates.iter().filter(|update| update.is_snapshot).count();
+        fixture.follow_partitions(now_ms);
+    }
+    assert_eq!(snapshot_count, 2 * PARTITIONS.len());
 }
 
 #[test]
