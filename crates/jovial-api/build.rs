@@ -16,6 +16,7 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("Precondition", &["table"]),
     ("MetadataVersion", &["collection", "version"]),
     ("GetOutcomeRequest", &["idempotency_key"]),
+    ("SplitSnapshotRequest", &["collection", "count"]),
     ("ExtendReservationRequest", &["reservation", "duration_ms"]),
     ("ReleaseReservationRequest", &["reservation"]),
     ("RenewHoldRequest", &["hold"]),

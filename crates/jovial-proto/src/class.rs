@@ -18,7 +18,7 @@ pub enum WorkClass {
     Read,
     /// A read of updates. It costs nothing while it waits for them.
     Listen,
-    /// A read of a range with no end.
+    /// A read of a range with no end, a later page of any range, or a split.
     Scan,
     BulkWrite,
 }
@@ -35,7 +35,7 @@ impl WorkClass {
                 Self::of_write(false, request_bytes)
             }
             DataRequest::Read(read) if read.query.updates_after.is_some() => Self::Listen,
-            DataRequest::Read(read) if read.query.is_unbounded() => Self::Scan,
+            DataRequest::Read(read) if read.query.is_scan() => Self::Scan,
             DataRequest::Read(_) => Self::Read,
             _ => Self::Maintenance,
         })
@@ -83,8 +83,11 @@ impl Mutation {
 }
 
 impl crate::read::Query {
-    /// Returns whether a range has no end.
-    pub fn is_unbounded(&self) -> bool {
-        self.targets.iter().any(|target| target.range.end.is_none())
+    /// Returns whether it probably reads a page of data or more.
+    pub fn is_scan(&self) -> bool {
+        let is_unbounded = || self.targets.iter().any(|target| target.range.end.is_none());
+        self.cursor.is_some()
+            || self.options.split_count > 0
+            || (self.updates_after.is_none() && is_unbounded())
     }
 }

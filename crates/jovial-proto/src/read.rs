@@ -122,6 +122,9 @@ pub struct QueryOptions {
     /// Reads a source that is ahead of the timeline only up to the present, as a table is read. No
     /// drop or forced recovery can then replace a timestamp that the read has returned.
     pub stops_at_present: bool,
+    /// If it is above 0, one page has the keys that split the only target into at most this many ranges
+    /// of about equal size, instead of its rows. `Client::split_snapshot` sets it.
+    pub split_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ const DEADLINE_MESSAGE: &str = "the deadline in grpc-timeout has passed";
 /// The calls that leave no effect that their callers depend on, if they are cancelled.
 const QUERY_CALLS: &[&str] = &[
     "read",
+    "split_snapshot",
     "listen",
     "acquire_hold",
     "renew_hold",

@@ -203,7 +203,7 @@ impl Engine {
         group: GroupId,
         timestamp: Timestamp,
         query: &Query,
-        row_limit: usize,
+        mut row_limit: usize,
     ) -> Result<ReadPage> {
         let empty = GroupData::default();
         let sums = self.groups.get(&group).unwrap_or(&empty).sum_updates(timestamp, query)?;
@@ -211,7 +211,13 @@ impl Engine {
         let is_selected = |(position, diff): &(Cursor, i64)| {
             (*diff != 0 || keeps_zeros) && Some(position) > query.cursor.as_ref()
         };
-        let mut rows = sums.into_iter().filter(is_selected).peekable();
+        let mut rows = Vec::from_iter(sums.into_iter().filter(is_selected));
+        if let split_count @ 1.. = query.options.split_count as usize {
+            rows.dedup_by(|left, right| left.0.key == right.0.key);
+            let step = rows.len().div_ceil(split_count).max(1);
+            (rows, row_limit) = (rows.into_iter().step_by(step).skip(1).collect(), usize::MAX);
+        }
+        let mut rows = rows.into_iter().peekable();
         let mut page = ReadPage::new(timestamp, query);
         for (position, diff) in rows.by_ref().take(row_limit) {
             let mut builder = RowsBuilder::default();

@@ -1,16 +1,17 @@
 //! The immutable pieces of a collection that reads and merges combine.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use jovial_types::Timestamp;
+use jovial_types::{KeyRange, Timestamp};
 
 use crate::batch::{BatchFile, BlockReplacements, SectionReader};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::file_store::CacheKey;
 use crate::frame::FrameHandle;
-use crate::segment::Segment;
+use crate::segment::{Index, Segment};
 use crate::update::{Order, TimeBounds, Update, View};
 
 #[derive(Clone)]
@@ -25,6 +26,35 @@ pub(crate) struct Source {
     storage: Storage,
     /// The commit timestamp, if the rows are stored under a stage without their own.
     timestamp: Option<Timestamp>,
+}
+
+enum ExtentInput<'a> {
+    Entries(&'a Segment, &'a Index),
+    Blocks(SectionReader),
+}
+
+/// Consecutive updates of a source, in key order.
+pub(crate) struct Extent<'a> {
+    pub byte_count: u64,
+    /// The indexes of its entries or blocks.
+    positions: Range<usize>,
+    input: ExtentInput<'a>,
+}
+
+impl Extent<'_> {
+    /// Returns the key at about `fraction` of an extent that is not empty.
+    pub fn find_key(&mut self, fraction: f64) -> Result<Vec<u8>> {
+        let distance = fraction * self.positions.len() as f64;
+        let position = (self.positions.start + distance as usize).min(self.positions.end - 1);
+        match &mut self.input {
+            ExtentInput::Entries(segment, index) => Ok(segment
+                .decode_entry(index.entries[position])
+                .resolve(segment.buffer())
+                .key
+                .to_vec()),
+            ExtentInput::Blocks(reader) => reader.read_key(position, distance.fract()),
+        }
+    }
 }
 
 impl Source {
@@ -82,6 +112,29 @@ impl Source {
                     .estimate_timestamp_bytes(timestamp)
             }
         }
+    }
+
+    /// Returns the part of `view`, which is in key order, that has the keys of `range`.
+    pub fn locate_range(&self, view: View, range: &KeyRange) -> Result<Extent<'_>> {
+        Ok(match &self.storage {
+            Storage::Segment(segment) => {
+                let index = segment.get_index(view);
+                let seek = |key| segment.seek(index, &Update { key, ..Update::default() });
+                let end = range.end.as_deref().map_or(index.entries.len(), seek);
+                let positions = seek(&range.start)..end;
+                let byte_count =
+                    self.row_bytes() * positions.len() as u64 / index.entries.len().max(1) as u64;
+                Extent { byte_count, positions, input: ExtentInput::Entries(segment, index) }
+            }
+            Storage::Run { batch, run_index, .. } => {
+                let run = &batch.runs[*run_index];
+                let section = run.get_section(view).unwrap_or(&run.by_key);
+                let mut reader = SectionReader::new(batch.file.clone(), *section);
+                let positions = reader.locate_blocks(range)?;
+                let byte_count = reader.estimate_bytes(positions.len());
+                Extent { byte_count, positions, input: ExtentInput::Blocks(reader) }
+            }
+        })
     }
 
     /// Returns the size of a source in memory, and `None` for one on disk.

@@ -60,7 +60,7 @@ impl StorageTask {
 
 impl ReadTask {
     fn start(self, member: &Member) -> Option<Arc<ClientHandle>> {
-        let is_scan = reads::is_scan(&self.query);
+        let is_scan = self.query.is_scan();
         let read = member.engine.pin_read(self.group, self.timestamp, self.query);
         match self.reader {
             Reader::Client(responder) if read.is_cheap() => {

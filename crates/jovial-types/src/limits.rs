@@ -12,6 +12,10 @@ pub const MAX_STAGED_BYTES: u64 = 2 << 30;
 pub const MAX_TRANSACTION_COLLECTIONS: usize = 4096;
 /// The most targets in one request of a read. The client library divides a read with more.
 pub const MAX_READ_TARGETS: usize = 4096;
+/// The most ranges that a snapshot is split into.
+pub const MAX_SPLIT_COUNT: u32 = 1024;
+/// The longest bound between two such ranges, so keys that share a longer prefix stay together.
+pub const MAX_SPLIT_KEY_BYTES: usize = 256;
 /// The most key ranges that one transaction requires to be unchanged.
 pub const MAX_PRECONDITIONS: usize = 4096;
 /// The most collections of a commit at a node: those of a transaction, and the table of its idempotency key.

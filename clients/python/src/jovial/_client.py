@@ -35,6 +35,7 @@ from jovial._types import (
     ResumePoint,
     Row,
     Snapshot,
+    SnapshotSplit,
     Target,
     Update,
     View,
@@ -241,6 +242,37 @@ class Client:
                 for row in decode_rows(itertools.chain([first], pages)):
                     row_count += 1
                     yield row
+
+    def split_snapshot(
+        self,
+        collection: str,
+        count: int,
+        *,
+        start: Data | None = None,
+        end: Data | None = None,
+        timestamp: int | None = None,
+        freshness: Freshness = "latest",
+    ) -> SnapshotSplit:
+        """Splits the keys in `start..end` into at most `count` targets of about equal size.
+
+        A scan of one reads only its own rows. The call takes no hold, so hold `timestamp` first.
+        """
+        require_arguments(collection=collection, count=count)
+        timestamp = self._add_offset_versions([collection], timestamp)
+        request = api.SplitSnapshotRequest(
+            collection=collection,
+            count=count,
+            range=encode_target(Target(collection, start=start, end=end)).range,
+            timestamp=timestamp,
+            freshness=f"FRESHNESS_{freshness.upper()}",
+            history_versions=get_history_versions(timestamp),
+        )
+        _, response = self._connection.query(request, api.SplitSnapshotResponse)
+        targets = [
+            Target(collection, start=keys.start, end=keys.end if keys.HasField("end") else None)
+            for keys in response.ranges
+        ]
+        return SnapshotSplit(Position(response.timestamp, response.history_versions), targets)
 
     def listen(
         self,

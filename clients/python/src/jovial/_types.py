@@ -91,6 +91,14 @@ def encode_target(target: Target | str) -> api.Target:
     return message
 
 
+@dataclass(frozen=True)
+class SnapshotSplit:
+    """Disjoint `targets` in order of key, whose sizes were about equal at `timestamp`."""
+
+    timestamp: int
+    targets: list[Target]
+
+
 class Row(NamedTuple):
     """A row, and how many copies of it the collection has."""
 

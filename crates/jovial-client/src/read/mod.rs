@@ -5,6 +5,7 @@ mod listen;
 mod pager;
 mod pushed;
 mod refresh;
+mod split;
 mod staleness;
 mod time;
 
@@ -20,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::history::HandleHistory;
 pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
 use self::pager::Pager;
+pub use self::split::SnapshotSplit;
 pub(crate) use self::staleness::StalenessBounds;
 use crate::backoff::retry_transient;
 use crate::{Client, Collection, HoldMode, ReadHold};

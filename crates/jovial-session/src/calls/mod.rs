@@ -11,6 +11,7 @@ mod ordered;
 mod page;
 mod read;
 mod savepoint;
+mod split;
 mod stream;
 mod transaction;
 

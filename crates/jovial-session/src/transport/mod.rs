@@ -33,6 +33,7 @@ macro_rules! for_unary_calls {
         $generate! {
             commit(CommitRequest) -> CommitResponse;
             get_outcome(GetOutcomeRequest) -> GetOutcomeResponse;
+            split_snapshot(SplitSnapshotRequest) -> SplitSnapshotResponse;
             extend_reservation(ExtendReservationRequest) -> ExtendReservationResponse;
             release_reservation(ReleaseReservationRequest) -> ReleaseReservationResponse;
             acquire_hold(AcquireHoldRequest) -> AcquireHoldResponse;

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::time::Duration;
 
-use futures::future::{RemoteHandle, join_all};
+use futures::future::{RemoteHandle, join_all, try_join_all};
 use jovial_check::history::KeyRange;
-use jovial_client::{CollectionKind, ReadTarget, ReadTime, Result};
+use jovial_client::{Collection, CollectionKind, ReadTarget, ReadTime, Result};
 use jovial_proto::Role;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 use jovial_types::NodeId;
@@ -35,6 +35,9 @@ async fn read_collection(process: &Process, observer: &Process) -> Result<()> {
         (3, _) => ReadTime::At(process.draw_recent_timestamp()),
         _ => ReadTime::At(published - simulation.draw_delay(READ_INTERVAL / 5)),
     };
+    if collection.kind() == CollectionKind::Table && simulation.draw_bool(0.1) {
+        return read_in_ranges(process, &collection, time).await;
+    }
     if collection.kind() == CollectionKind::Table || time == ReadTime::Freshest {
         return process.read_snapshot(from_ref(&collection), time).await.map(drop);
     }
@@ -50,6 +53,18 @@ async fn read_collection(process: &Process, observer: &Process) -> Result<()> {
             "a source was read after its drop: source={collection}, timestamp={timestamp}, dropped_at={dropped_at:?}"
         );
     }
+    Ok(())
+}
+
+/// Records the rows of the ranges of a split together as one read.
+async fn read_in_ranges(process: &Process, table: &Collection, time: ReadTime) -> Result<()> {
+    let (client, count) = (&process.client, process.simulation.draw(1..=4));
+    let split = client.split_snapshot(&ReadTarget::all(table), time, count).await?;
+    let read_range = |target| client.read(from_ref(target), ReadTime::At(split.timestamp));
+    let snapshots = try_join_all(split.targets.iter().map(read_range)).await?;
+    let contents = Contents::from_rows(snapshots.iter().flat_map(|snapshot| snapshot.rows(0)));
+    process.record_contents(split.timestamp, KeyRange::ALL, [(table.id(), &contents)]);
+    process.simulation.record_coverage("split snapshots");
     Ok(())
 }
 

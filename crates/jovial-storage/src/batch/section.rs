@@ -6,10 +6,11 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use jovial_types::Timestamp;
+use jovial_types::{KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StorageError};
@@ -205,8 +206,33 @@ impl SectionReader {
         self.seek(Order::Time, &Update { timestamp, ..Update::default() })?;
         let first_index = self.next_block_index;
         self.seek(Order::Time, &Update { timestamp: timestamp.next(), ..Update::default() })?;
-        let block_bytes = self.section.byte_count / u64::from(self.section.block_count.max(1));
-        Ok(self.next_block_index.saturating_sub(first_index) as u64 * block_bytes)
+        Ok(self.estimate_bytes(self.next_block_index.saturating_sub(first_index)))
+    }
+
+    pub fn estimate_bytes(&self, block_count: usize) -> u64 {
+        block_count as u64 * (self.section.byte_count / u64::from(self.section.block_count.max(1)))
+    }
+
+    /// In key order, returns the indexes of the blocks that may have keys of `range`.
+    pub fn locate_blocks(&mut self, range: &KeyRange) -> Result<Range<usize>> {
+        let mut end = self.section.block_count as usize;
+        if let Some(key) = &range.end {
+            self.seek(Order::Key, &Update { key, ..Update::default() })?;
+            end = end.min(self.next_block_index + 1);
+        }
+        self.seek(Order::Key, &Update { key: &range.start, ..Update::default() })?;
+        Ok(self.next_block_index..end)
+    }
+
+    /// Returns the key at `fraction` of the bytes of a block.
+    pub fn read_key(&mut self, block_index: usize, fraction: f64) -> Result<Vec<u8>> {
+        (self.next_block_index, self.has_seeked, self.read_bytes) = (block_index, false, 0);
+        let block = self.read_next_block()?.unwrap_or_default();
+        let mut span = self.decode_update(&block, 0)?;
+        while span.end < block.len() && span.end as f64 <= fraction * block.len() as f64 {
+            span = self.decode_update(&block, span.end)?;
+        }
+        Ok(span.resolve(&block).key.to_vec())
     }
 
     fn compare_block_start(

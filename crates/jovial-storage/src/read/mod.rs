@@ -2,6 +2,7 @@
 
 mod page;
 mod selection;
+mod split;
 mod time_merge;
 mod updates;
 
@@ -12,6 +13,7 @@ use jovial_types::{Error, ErrorKind, KeyRange, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::page::PageBuilder;
+use self::split::read_split_keys;
 use self::updates::read_updates;
 use crate::edits::{Alias, Owner};
 use crate::engine::Shared;
@@ -92,6 +94,9 @@ impl PinnedRead {
         let page = ReadPage::new(self.timestamp, &self.query);
         let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
         let result = match self.query.updates_after {
+            None if self.query.options.split_count > 0 => {
+                read_split_keys(data, &self.query, &mut page)
+            }
             None => read_contents(data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),
         };
@@ -190,6 +195,11 @@ fn narrow_sources(
     sources.iter().filter_map(|source| source.narrow_to_keys(&is_selected, order)).collect()
 }
 
+/// Returns the view in key order with the fewest updates that has the contents at `timestamp`.
+fn choose_view(source: &Source, timestamp: Timestamp) -> View {
+    if source.bounds().max <= timestamp { View::Net } else { View::Key }
+}
+
 fn read_contents(mut data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
     let timestamp = data.window.max;
     let successor_value = get_successor_value(query);
@@ -208,8 +218,7 @@ fn read_contents(mut data: PinnedData, query: &Query, page: &mut PageBuilder<'_>
         let source_count = sources.len();
         let is_in_range = |key: &[u8]| target.range.contains(key);
         for source in narrow_sources(sources, query, &target.range, Order::Key, is_in_range) {
-            let view = if source.bounds().max <= timestamp { View::Net } else { View::Key };
-            let cursor = source.open_cursor(view, Some(start))?;
+            let cursor = source.open_cursor(choose_view(&source, timestamp), Some(start))?;
             merge.add_input(cursor, target_index, target.range.end.clone());
         }
         let is_last_target = target_index as usize + 1 == query.targets.len();

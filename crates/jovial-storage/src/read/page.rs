@@ -34,13 +34,19 @@ impl<'a> PageBuilder<'a> {
         update: &Update<'_>,
         sum: i128,
     ) -> Result<()> {
-        const CHUNK_OVERHEAD_BYTES: usize = 12;
         if !is_selected(target, update.key) {
             return Ok(());
         }
         if i64::try_from(sum).is_err() {
             self.check_split(target, update, sum)?;
         }
+        self.add_row(target_index, update, sum);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn add_row(&mut self, target_index: u32, update: &Update<'_>, sum: i128) {
+        const CHUNK_OVERHEAD_BYTES: usize = 12;
         let position = (target_index, update.timestamp);
         if self.chunk.as_ref().is_none_or(|chunk| (chunk.0, chunk.1) != position) {
             self.finish_chunk();
@@ -52,7 +58,6 @@ impl<'a> PageBuilder<'a> {
             rows.push(update.key, update.value, diff);
             self.byte_count += update.byte_count();
         }
-        Ok(())
     }
 
     #[cold]

@@ -23,4 +23,6 @@ mod simulated_disk;
 #[cfg(test)]
 mod space;
 #[cfg(test)]
+mod splits;
+#[cfg(test)]
 mod threads;

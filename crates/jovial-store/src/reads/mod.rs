@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use jovial_core::gateway::{Flow, Permit};
 use jovial_core::{Caller, Input, PlaneKind};
 use jovial_proto::data::DataResponse;
-use jovial_proto::read::{Query, ReadPage};
+use jovial_proto::read::ReadPage;
 use jovial_proto::{Rejection, Response};
 use jovial_storage::PinnedRead;
 use jovial_types::{Error, ErrorKind, Result};
@@ -28,7 +28,9 @@ use crate::responder::{MAX_QUEUED_RESPONSE_BYTES, Responder};
 
 /// There is also at most one per core, or a backlog of reads would starve the data thread.
 const MAX_SMALL_READ_THREAD_COUNT: usize = 4;
-const SCAN_THREAD_COUNT: usize = 2;
+/// Scans get half of the cores, within these bounds.
+const MIN_SCAN_THREAD_COUNT: usize = 2;
+const MAX_SCAN_THREAD_COUNT: usize = 8;
 const QUEUE_CAPACITY: usize = 8192;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
@@ -68,11 +70,6 @@ pub fn convert_page(page: Result<ReadPage>) -> Result<Response, Rejection> {
     page.map(|page| Response::Data(DataResponse::Page(page))).map_err(Rejection::Failed)
 }
 
-/// Returns whether `query` probably fills its page.
-pub fn is_scan(query: &Query) -> bool {
-    query.cursor.is_some() || (query.is_unbounded() && query.updates_after.is_none())
-}
-
 /// Moves and narrow listens have no flow, so they share one turn. Each read has the time of its arrival.
 type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>, Instant)>;
 
@@ -88,10 +85,12 @@ pub struct ReadPool {
 impl ReadPool {
     pub fn start() -> io::Result<Self> {
         let thread_count = get_core_count().min(MAX_SMALL_READ_THREAD_COUNT);
+        let scan_thread_count =
+            (get_core_count() / 2).clamp(MIN_SCAN_THREAD_COUNT, MAX_SCAN_THREAD_COUNT);
         let active_readers = ActiveReaders::default();
         Ok(Self {
             small_reads: start_threads("read", thread_count, &active_readers)?,
-            scans: start_threads("scan", SCAN_THREAD_COUNT, &active_readers)?,
+            scans: start_threads("scan", scan_thread_count, &active_readers)?,
             active_readers,
         })
     }

@@ -484,3 +484,32 @@ async fn read_freshest_below_gap_and_wait_for_source_below_since() {
     };
     tokio::try_join!(fixture.client.read(&targets, ReadTime::Freshest), advance_source).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_snapshot_into_ranges_that_together_have_every_row() {
+    let fixture = Fixture::start().await;
+    let (client, table) = (&fixture.client, fixture.create_table("a/t").await);
+    let hold = fixture.lease.hold_timestamp(std::slice::from_ref(&table), ReadTime::Latest);
+    let (_hold, all) = (hold.await.unwrap(), ReadTarget::all(&table));
+    let time = ReadTime::At(commit_many_rows(&fixture, &[&table]).await);
+    for count in [0, 1025] {
+        assert_error_kind(client.split_snapshot(&all, time, count).await, ErrorKind::Invalid);
+    }
+    let split = client.split_snapshot(&all, time, 5).await.unwrap();
+    let mut keys = Vec::new();
+    for target in split.targets {
+        let snapshot = client.read(&[target], time).await.unwrap();
+        let row_count = snapshot.rows(0).count();
+        assert!(row_count.abs_diff(ROW_COUNT / 5) < ROW_COUNT / 25, "row_count={row_count}");
+        keys.extend(snapshot.rows(0).map(|row| String::from_utf8_lossy(row.key).into_owned()));
+    }
+    assert_eq!(keys, fixture.read_keys(&table, time).await.unwrap());
+
+    let at = split.timestamp.to_string();
+    let lines = fixture.cluster.run(&["split", "a/t", "--count", "3", "--from", "01", "--at", &at]);
+    let count_rows = |line: &serde_json::Value| {
+        let arguments = ["read", "a/t", "--at", &at, "--range", &line["range"].to_string()];
+        fixture.cluster.run(&arguments)[0]["rows"].as_array().unwrap().len()
+    };
+    assert_eq!((lines.len(), lines.iter().map(count_rows).sum()), (3, ROW_COUNT - 1000));
+}

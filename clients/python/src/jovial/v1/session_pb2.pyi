@@ -294,6 +294,46 @@ class ReadResponse(_message.Message):
     history_versions: _containers.ScalarMap[str, int]
     def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
+class SplitSnapshotRequest(_message.Message):
+    __slots__ = ("collection", "count", "range", "timestamp", "freshness", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    RANGE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    count: int
+    range: KeyRange
+    timestamp: int
+    freshness: Freshness
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, collection: _Optional[str] = ..., count: _Optional[int] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
+class SplitSnapshotResponse(_message.Message):
+    __slots__ = ("timestamp", "ranges", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    RANGES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    ranges: _containers.RepeatedCompositeFieldContainer[KeyRange]
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, timestamp: _Optional[int] = ..., ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
 class ExtendReservationRequest(_message.Message):
     __slots__ = ("reservation", "duration_ms")
     RESERVATION_FIELD_NUMBER: _ClassVar[int]

@@ -39,6 +39,8 @@ pub enum StoreCommand {
     Commit(commit::CommitArguments),
     /// Print the contents of collections at one timestamp
     Read(read::ReadArguments),
+    /// Split a collection into key ranges of about equal size, for parallel reads
+    Split(read::SplitArguments),
     /// Stream the contents of collections, and then their updates
     Listen(read::ListenArguments),
     /// Stream the changes of collections' uppers and sinces
@@ -107,6 +109,7 @@ impl StoreCommand {
                     collection::Command::List { .. } | collection::Command::Show { .. }
                 )
                 | Self::Read(_)
+                | Self::Split(_)
                 | Self::Listen(_)
                 | Self::Frontiers(_)
                 | Self::Hold(hold::Command::List { .. })
@@ -125,6 +128,7 @@ impl StoreCommand {
             Self::Collection(command) => command.run(client, output).await,
             Self::Commit(command) => command.run(client, output).await,
             Self::Read(command) => command.run(client, output).await,
+            Self::Split(command) => command.run(client, output).await,
             Self::Listen(command) => command.run(client, output).await,
             Self::Frontiers(command) => command.run(client, output).await,
             Self::Hold(command) => command.run(client, output).await,

@@ -1,4 +1,4 @@
-//! The `read`, `listen` and `frontiers` commands.
+//! The `read`, `split`, `listen` and `frontiers` commands.
 
 use std::io::{self, Write};
 use std::pin::pin;
@@ -10,7 +10,7 @@ use clap::builder::NonEmptyStringValueParser;
 use jovial_api::json::text;
 use jovial_client::{
     Client, Collection, Error, ErrorKind, FrontierOptions, KeyRange, ListenOptions, ListenStart,
-    QueryOptions, ReadChunk, ReadTarget, ReadTime, Scan, Timestamp,
+    QueryOptions, ReadChunk, ReadTarget, ReadTime, Scan, SnapshotSplit, Timestamp,
 };
 use serde::Serialize;
 
@@ -35,6 +35,15 @@ struct TargetArguments {
     /// Only the keys below this one, in byte order
     #[arg(long, value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
     to: Option<String>,
+    /// Only the keys in this range, as `jovial split --json` prints it
+    #[arg(long, value_name = "JSON", value_parser = parse_range)]
+    #[arg(conflicts_with_all = ["key", "from", "to"])]
+    range: Option<Box<KeyRange>>,
+}
+
+fn parse_range(text: &str) -> serde_json::Result<Box<KeyRange>> {
+    serde_json::from_str(text)
+        .map(|jovial_api::KeyRange { start, end }| Box::new(KeyRange { start, end }))
 }
 
 impl TargetArguments {
@@ -45,9 +54,10 @@ impl TargetArguments {
         timestamp: Option<Timestamp>,
         history_version: Option<u64>,
     ) -> jovial_client::Result<Vec<ReadTarget>> {
-        let range = match self.key {
-            Some(key) => KeyRange::single(key),
-            None => KeyRange {
+        let range = match (self.key, self.range) {
+            (Some(key), _) => KeyRange::single(key),
+            (None, Some(range)) => *range,
+            (None, None) => KeyRange {
                 start: self.from.unwrap_or_default().into(),
                 end: self.to.map(Bytes::from),
             },
@@ -192,6 +202,57 @@ impl ReadArguments {
             )?;
         }
         Ok(stdout.flush()?)
+    }
+}
+
+#[derive(Debug, Args)]
+#[command(mut_arg("names", |names| names.num_args(1).action(clap::ArgAction::Set).help("A table, a source or a view")))]
+pub struct SplitArguments {
+    #[command(flatten)]
+    targets: TargetArguments,
+    /// The most ranges, from 1 to 1024
+    #[arg(long, value_name = "N")]
+    count: u32,
+    #[command(flatten)]
+    time: TimeArguments,
+}
+
+#[derive(Serialize)]
+struct RangeRecord {
+    timestamp: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history_version: Option<u64>,
+    range: jovial_api::KeyRange,
+}
+
+impl SplitArguments {
+    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let TimeArguments { at, history_version, .. } = self.time;
+        let targets = self.targets.resolve_targets(client, at, history_version).await?;
+        let (time, options) = (
+            self.time.get_read_time(),
+            QueryOptions { history_version, ..QueryOptions::default() },
+        );
+        let split = client.split_snapshot_with(&targets[0], time, self.count, options).await?;
+        let SnapshotSplit { timestamp, history_version, targets } = split;
+        let ranges = targets.into_iter().map(|target| target.range);
+        let records = Vec::from_iter(ranges.map(|KeyRange { start, end }| RangeRecord {
+            timestamp,
+            history_version,
+            range: jovial_api::KeyRange { start, end },
+        }));
+        Ok(output.print_table(
+            &records,
+            ["FROM", "TO", "TIMESTAMP"],
+            |RangeRecord { range, .. }| {
+                let end = range.end.as_ref().map_or_else(String::new, |end| format_text(end));
+                [
+                    format_text(&range.start),
+                    end,
+                    format!("{timestamp}{}", format_history_version(history_version)),
+                ]
+            },
+        )?)
     }
 }
 
