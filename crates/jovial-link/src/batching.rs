@@ -10,8 +10,6 @@ use std::time::Duration;
 
 use crate::MAX_WRITE_DELAY;
 
-/// The interval between rounds of a thread that never waits for a CPU, and is always running.
-const BUSY_ROUND_INTERVAL: Duration = Duration::from_millis(1);
 /// The interval between rounds under full pressure. The slowest commits take about a dozen rounds.
 pub const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(4);
 /// A shorter sleep costs more than it saves.
@@ -24,6 +22,8 @@ const FULL_PRESSURE_SHARE: f64 = 0.15;
 /// Other threads take work from the data thread while it runs for a share above the range, and return
 /// it below the range.
 const OFFLOAD_CPU_SHARES: std::ops::Range<f64> = 0.4..0.8;
+/// Three times the cost of a frame, so that frames take at most a third of a free CPU.
+const MIN_FRAME_SPACING: Duration = Duration::from_micros(75);
 /// The frames that one round's interval pays for.
 const FRAMES_PER_ROUND: u32 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
@@ -53,8 +53,9 @@ impl BatchPolicy {
 
     /// Returns the least interval between rounds of frames to `subscriber_count` subscribers.
     pub fn get_frame_interval(self, subscriber_count: usize) -> Duration {
-        let round_count = u32::try_from(subscriber_count).unwrap_or(u32::MAX) / FRAMES_PER_ROUND;
-        (self.round_interval * round_count.max(2)).min(MAX_WRITE_DELAY)
+        let spacing = MIN_FRAME_SPACING.max(self.round_interval / FRAMES_PER_ROUND);
+        let interval = spacing * u32::try_from(subscriber_count).unwrap_or(u32::MAX);
+        interval.max(self.get_background_interval()).min(MAX_WRITE_DELAY)
     }
 }
 
@@ -103,9 +104,8 @@ impl LoadMeter {
     fn derive_policy(&self) -> BatchPolicy {
         let scale_share = |share: f64| (share / FULL_PRESSURE_SHARE).min(1.0).powi(2);
         let pressure = scale_share(self.cpu_share) * scale_share(self.wait_share);
-        let pressure_interval = MAX_ROUND_INTERVAL.mul_f64(pressure);
-        let interval = pressure_interval.max(BUSY_ROUND_INTERVAL.mul_f64(self.cpu_share.powi(2)));
-        let request_interval_ms = (pressure_interval * ROUNDS_PER_COMMIT).as_millis();
+        let interval = MAX_ROUND_INTERVAL.mul_f64(pressure);
+        let request_interval_ms = (interval * ROUNDS_PER_COMMIT).as_millis();
         let offload_share = match self.policy.should_offload {
             true => OFFLOAD_CPU_SHARES.start,
             false => OFFLOAD_CPU_SHARES.end,
@@ -140,7 +140,7 @@ mod tests {
         for (cpu_share, wait_share) in [(0.0, 0.0), (0.25, 0.01), (0.02, 0.9)] {
             let policy = run_load(&mut LoadMeter::default(), cpu_share, wait_share);
             assert_eq!(policy, BatchPolicy::default(), "{cpu_share}, {wait_share}");
-            assert_eq!(policy.get_frame_interval(1000), Duration::ZERO);
+            assert_eq!(policy.get_frame_interval(40), Duration::from_millis(3));
         }
     }
 
@@ -158,13 +158,12 @@ mod tests {
     }
 
     #[test]
-    fn offload_from_high_load_until_low_load_and_never_delay_requests_on_a_free_cpu() {
+    fn offload_from_high_load_until_low_load_and_never_pause_on_a_free_cpu() {
         let mut meter = LoadMeter::default();
         for (cpu_share, expected) in [(0.6, false), (1.0, true), (0.6, true), (0.3, false)] {
             let policy = run_load(&mut meter, cpu_share, 0.0);
-            assert_eq!(policy.should_offload, expected, "cpu_share={cpu_share}");
-            assert!(policy.round_interval <= BUSY_ROUND_INTERVAL);
-            assert_eq!(policy.request_interval, Duration::ZERO);
+            let expected = BatchPolicy { should_offload: expected, ..BatchPolicy::default() };
+            assert_eq!(policy, expected, "cpu_share={cpu_share}");
         }
     }
 

@@ -17,6 +17,8 @@ const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
 pub enum WriteClass {
     /// It leaves at the end of the round.
     Urgent,
+    /// It leaves with all others of its class, at most once in an interval.
+    Batched,
     /// It waits up to [`MAX_WRITE_DELAY`] for another write.
     Deferrable,
 }
@@ -25,6 +27,8 @@ pub enum WriteClass {
 #[derive(Debug)]
 pub struct LinkScheduler<K> {
     urgent: BTreeSet<K>,
+    batched: BTreeSet<K>,
+    next_batch_at: Duration,
     /// The deadline of each connection that has only deferrable messages.
     deferred: BTreeMap<K, Duration>,
     by_deadline: BTreeSet<(Duration, K)>,
@@ -32,21 +36,38 @@ pub struct LinkScheduler<K> {
 
 impl<K> Default for LinkScheduler<K> {
     fn default() -> Self {
-        Self { urgent: BTreeSet::new(), deferred: BTreeMap::new(), by_deadline: BTreeSet::new() }
+        let (urgent, batched, deferred, by_deadline) = Default::default();
+        Self { urgent, batched, next_batch_at: Duration::ZERO, deferred, by_deadline }
     }
 }
 
 impl<K: Copy + Ord> LinkScheduler<K> {
     /// Records that `key` has a message of `class` to write. One write covers all its messages.
     pub fn schedule_write(&mut self, now: Duration, key: K, class: WriteClass) {
-        if class == WriteClass::Urgent {
-            self.urgent.insert(key);
-            if let Some(deadline) = self.deferred.remove(&key) {
-                self.by_deadline.remove(&(deadline, key));
+        if self.urgent.contains(&key) {
+            return;
+        }
+        match class {
+            WriteClass::Urgent => _ = (self.urgent.insert(key), self.batched.remove(&key)),
+            WriteClass::Batched => _ = self.batched.insert(key),
+            WriteClass::Deferrable if self.batched.contains(&key) => return,
+            WriteClass::Deferrable => {
+                let deadline = *self.deferred.entry(key).or_insert(now + MAX_WRITE_DELAY);
+                self.by_deadline.insert((deadline, key));
+                return;
             }
-        } else if !self.urgent.contains(&key) {
-            let deadline = *self.deferred.entry(key).or_insert(now + MAX_WRITE_DELAY);
-            self.by_deadline.insert((deadline, key));
+        }
+        if let Some(deadline) = self.deferred.remove(&key) {
+            self.by_deadline.remove(&(deadline, key));
+        }
+    }
+
+    /// Makes the batched writes due, unless the previous ones were released less than their
+    /// `interval` ago.
+    pub fn release_batch(&mut self, now: Duration, interval: Duration) {
+        if !self.batched.is_empty() && now >= self.next_batch_at {
+            self.urgent.append(&mut self.batched);
+            self.next_batch_at = now + interval;
         }
     }
 
@@ -62,7 +83,13 @@ impl<K: Copy + Ord> LinkScheduler<K> {
 
     /// Returns the latest time for the next call of [`Self::pop_due`], once that has returned `None`.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.by_deadline.first().map(|(deadline, _)| *deadline)
+        let batch_deadline = self.batched.first().map(|_| self.next_batch_at);
+        self.by_deadline
+            .first()
+            .map(|(deadline, _)| *deadline)
+            .into_iter()
+            .chain(batch_deadline)
+            .min()
     }
 }
 
@@ -79,6 +106,21 @@ mod tests {
         }
         let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(Duration::ZERO)));
         assert_eq!((written.as_str(), scheduler.get_deadline()), ("ab", None));
+    }
+
+    #[test]
+    fn write_first_batched_message_at_once_and_later_ones_together() {
+        let (mut scheduler, at) = (LinkScheduler::default(), Duration::from_millis);
+        let mut run_round = |time, keys: &str| {
+            keys.chars()
+                .for_each(|key| scheduler.schedule_write(at(time), key, WriteClass::Batched));
+            scheduler.release_batch(at(time), at(8));
+            let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(at(time))));
+            (written, scheduler.get_deadline())
+        };
+        assert_eq!(run_round(0, "a"), ("a".into(), None));
+        assert_eq!(run_round(4, "ab"), (String::new(), Some(at(8))));
+        assert_eq!(run_round(8, "ac"), ("abc".into(), None));
     }
 
     #[test]

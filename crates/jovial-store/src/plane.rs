@@ -14,7 +14,7 @@ use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
 use jovial_core::{Caller, ConnectionId, Input, Monotonic, Now, Output, Plane, PlaneKind};
-use jovial_link::WriteClass;
+use jovial_link::{BatchPolicy, WriteClass};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::{Rejection, Response};
@@ -170,7 +170,7 @@ impl PlaneDriver {
             let deadline = plane.poll(now, &mut outputs);
             plane.finish_batch(&self.member);
             outputs.drain(..).for_each(|output| self.execute_output(now.monotonic, output));
-            let deadline = deadline.min(self.flush(now.monotonic, policy.should_offload));
+            let deadline = deadline.min(self.flush(now.monotonic, policy));
 
             if deadline <= now.monotonic {
                 self.member.batching.skip_pause(self.kind);
@@ -294,14 +294,15 @@ impl PlaneDriver {
     }
 
     /// Starts with what other commits wait for. Returns the latest time for the next call.
-    fn flush(&mut self, now: Monotonic, should_offload: bool) -> Monotonic {
+    fn flush(&mut self, now: Monotonic, policy: BatchPolicy) -> Monotonic {
         self.member.log_commands.extend(self.log_commands.drain(..));
         self.writes.write_peers(now, &mut self.peers);
         self.member.frontier_events.extend(self.frontier_events.drain(..));
-        self.storage.flush(should_offload, |client| {
-            self.writes.add_client(now, client, WriteClass::Urgent)
+        self.storage.flush(policy.should_offload, |client| {
+            self.writes.add_client(now, client, WriteClass::Batched)
         });
+        self.writes.release_batch(now, policy.get_background_interval());
         self.writes.write_peers(now, &mut self.peers);
-        self.writes.write_clients(should_offload)
+        self.writes.write_clients(policy.should_offload)
     }
 }

@@ -117,7 +117,7 @@ impl Responder {
         match self.is_deferrable && self.client.deferrable_request_count.load(Ordering::Relaxed) > 1
         {
             true => WriteClass::Deferrable,
-            false => WriteClass::Urgent,
+            false => WriteClass::Batched,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Writes a plane's sockets when its [`LinkScheduler`] says so.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_core::{ConnectionId, Monotonic};
 use jovial_link::{LinkScheduler, WriteClass};
@@ -51,6 +52,11 @@ impl SocketWrites {
             select_class(class, queued_bytes),
         );
         self.clients.insert(connection, client);
+    }
+
+    /// Makes the batched writes due, at most once in `interval`.
+    pub fn release_batch(&mut self, now: Monotonic, interval: Duration) {
+        self.scheduler.release_batch(now, interval);
     }
 
     /// Writes the links to peers that are due, and selects the clients that are.
