@@ -47,3 +47,24 @@ The log serves no reads while the node runs, so it needs no index.
 
 The sync marker was first named after the log's path. Copying a data directory from A to B, running
 on B and going back to A then passed as trusted. It is now named after the cluster and the node.
+
+## One sync for each record
+
+Syncing the watermark after each record [keeps damage from passing for a tear](bugs/damaged-last-record.md), and doubled the syncs. With one flush, a power loss
+can leave any subset of the written sectors, so the evidence has to be in that subset.
+
+| Option | Verdict |
+|---|---|
+| Sync the watermark at the same time | A watermark that lands without its record makes the node stale, and a power failure can do that to all three |
+| Let the next record vouch for the previous one | It halves the syncs under load, and an acknowledgement still waits for two |
+| A checksum in each sector of the record | One lost write, or one sector of garbage in a tear, decides the verdict. It also changes the format of segments |
+| A plain second copy | Damage to both copies passes for a tear |
+| A second copy with a sequence and a checksum in each sector | Kept. A tear is proved by a valid older sector, and anything else is repaired or makes the node stale |
+
+The copy is in the record's own file, so that one `fdatasync` covers both, and at its far end, so that they are separate writes. Records above 30 KiB keep the second sync,
+because at the peak the disk's bandwidth binds. One case is weaker than before: a disk that loses both writes whole, or reverts the file, within a second before a
+power loss. That is a rollback, which the other voters outvote.
+
+On `brief.toml` with 3 nodes on an idle 32-core machine, a batch went from about 265 µs of CPU time to 165, and a node from 970 batches a second to 1,400, in one run each.
+The log is still never idle there, so its thread saved only a tenth. The commit p50 went from 3.1 ms to 2.0 with the same threads, together with other changes.
+A third of a sync on that file system, which has no journal, is the write of the inode for its new modification time.

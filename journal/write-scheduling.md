@@ -1,5 +1,7 @@
 # One budget for a node's socket writes
 
+[Batching by pressure](batching.md) has replaced the budget. The deferral remains.
+
 ## Problem
 
 A small write costs about 25 µs, whatever it carries. Release 0.3.0 limited them in four unrelated ways: ticks for requests,
