@@ -1,4 +1,4 @@
-# A node exceeds its memory limit (partly open)
+# A node exceeds its memory limit
 
 **Found by** a review of the known issues.
 
@@ -15,16 +15,24 @@
 | Cause | Fix | Cost | Test |
 |---|---|---|---|
 | An idle connection kept up to 1.5 MiB of empty buffers, which no budget counted. 150 listeners that had each read 240 KB took 47 MiB | Empty buffers of 16 KiB or more are freed. The listeners take 10 MiB | An allocation for each larger burst | `free_large_buffer_once_it_is_written`, `free_large_buffer_while_waiting_for_next_frame` |
+| Each share was enforced, but not the total | Logs, and with them memtables, shrink from 76% of the limit. Freed memory is returned from 75% | More flushes near the limit | `shrink_target_before_limit_and_neither_to_zero` |
+| mimalloc keeps a page of 512 KiB or 4 MiB for each thread and size class above 8 KiB | Below a limit of 768 MiB, those blocks come from the system's allocator | System calls for large blocks | Measured below |
+| Partly received frames had 128 MiB whatever the limit | A sixteenth of the limit, and at least 16 MiB | Fewer large requests arrive at once | `keep_memory_limit_under_overload_of_large_requests` |
+| The catalog accepted 2,000,000 collections whatever the limit | Its leader refuses those beyond half of its own limit | Nodes need equal limits | `refuse_collections_that_exceed_memory_limit` |
 
-**Still open.**
+The peak in MiB in 4 s of the same overload, with the data in memory, in one run each:
 
-- The overload takes a node to 519 MiB under 512 MiB, and to 1,130 MiB under 1 GiB. Returning freed memory after 64 ms was tried with
-  1 GiB: the node shrank afterwards, but still peaked at 1,034 MiB, so the allocator is unchanged.
-- Some buffers do not scale with the limit. Refusing a limit below 512 MiB was tried and undone: lightly loaded nodes that keep a lower one
-  would not start after the upgrade.
-- `keep_memory_limit_under_overload_of_large_requests` is expected to fail: 120 requests of 1 MiB on stalled links take a node from 30 to
-  184 MiB under a limit of 64 MiB. Scaling that buffer with the limit would not fix the bug, since eight writers, which can use
-  little of it, reach 97 MiB. Returning freed memory at once was tried with them, and gave 99 MiB. Refusing writes by resident
-  memory was rejected without a trial: collections and the allocator keep memory after the overload, so the refusal might never end.
-- The catalog accepts 2,000,000 collections whatever the limit. `refuse_collections_that_exceed_memory_limit` is expected to fail. No fix
-  was tried: a replica cannot refuse committed state, so the catalog would have to know every node's limit, also after a removal or a restart.
+| Build | Limit of 128 MiB | 256 MiB | 512 MiB | 1 GiB |
+|---|---|---|---|---|
+| Before | | 466 | | 831 |
+| With shrinking logs | | 344 | 514 | 810 |
+| That, with the system's allocator for all blocks | 148 | 226 | 314 | |
+| That, with it for blocks from 8 KiB (chosen) | 138 | 193 | 277 | |
+
+**Wrong guess:** that something kept rows alive, since memory grew with the bytes written while the logs were at their least. It was the allocator touching its pages.
+
+Refusing writes by resident memory was rejected: collections and the allocator keep memory after an overload, so the refusal might never end. A budget
+that shrinks to a floor always lets flushes make room.
+
+**Limits.** An overload still exceeds a limit of 128 MiB, because links and requests have least sizes. Holds and connections have no budget, so enough
+of them exceed any limit. The runs of 4 s are too short to reach the limit of 1 GiB, at which a longer overload had peaked at 1,130 MiB.

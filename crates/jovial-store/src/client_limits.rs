@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use jovial_core::ConnectionId;
 use jovial_net::{FairPool, FrameSender};
+use jovial_types::limits::MAX_FRAME_BYTES;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -11,7 +12,8 @@ use crate::StoreConfig;
 
 const MAX_CONNECTIONS: u64 = 16_384;
 const MAX_RENEWAL_CONNECTIONS: u64 = 1024;
-const LARGE_FRAME_MEMORY_BYTES: usize = 128 << 20;
+/// A tenant may take half of the pool, which must fit the largest frame.
+const MIN_LARGE_FRAME_MEMORY_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const MIN_RESPONSE_MEMORY_BYTES: usize = 32 << 20;
 /// The memory limit has this much for each subscribed collection, which takes a small part of it.
 const MEMORY_PER_SUBSCRIPTION_ENTRY: u64 = 128;
@@ -39,7 +41,9 @@ impl ClientLimits {
                 (descriptor_limit / 16).min(MAX_RENEWAL_CONNECTIONS) as usize,
             ),
             subscription_entries: FairPool::new(entry_count.max(MIN_SUBSCRIPTION_ENTRIES)),
-            large_frame_bytes: FairPool::new(LARGE_FRAME_MEMORY_BYTES),
+            large_frame_bytes: FairPool::new(
+                config.get_memory_share(16).max(MIN_LARGE_FRAME_MEMORY_BYTES),
+            ),
             responses: ResponseMemory::new(
                 config.get_memory_share(8).max(MIN_RESPONSE_MEMORY_BYTES),
             ),

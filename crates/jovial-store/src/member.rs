@@ -87,6 +87,7 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
+        control.set_collection_memory(node.config.memory_limit.0 / 2);
         let mut data = DataPlane::new(&create_config(), now, restored, topology);
         let max_bytes = node.config.get_memory_share(16);
         let limits = AdmissionLimits { max_bytes, ..AdmissionLimits::default() };

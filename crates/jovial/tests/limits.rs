@@ -282,7 +282,6 @@ async fn commit_during_a_bulk_drop_under_600_000_holds() {
 
 /// See journal/bugs/memory-limit-is-exceeded.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node exceeds its memory limit")]
 async fn refuse_collections_that_exceed_memory_limit() {
     const LIMIT_BYTES: u64 = 512 << 20;
     let cluster = TestCluster::start_with(1, |options| {
@@ -321,7 +320,6 @@ async fn start_stalling_proxy(destination: String, byte_count: usize) -> String 
 
 /// See journal/bugs/memory-limit-is-exceeded.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node exceeds its memory limit")]
 async fn keep_memory_limit_under_overload_of_large_requests() {
     const LIMIT_BYTES: u64 = 64 << 20;
     const FRAME_BYTES: usize = 1 << 20;
@@ -345,6 +343,7 @@ async fn keep_memory_limit_under_overload_of_large_requests() {
     }))
     .await;
     let peak_bytes = get_peak_bytes();
+    println!("idle_bytes={idle_bytes}, peak_bytes={peak_bytes}");
     assert!(
         peak_bytes <= LIMIT_BYTES,
         "the node exceeds its memory limit: idle_bytes={idle_bytes}, peak_bytes={peak_bytes}"
