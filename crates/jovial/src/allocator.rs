@@ -123,6 +123,9 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
     set_purge_delay_ms(HUGE_PAGE_PURGE_DELAY_MS);
     let prefaulted_range = MIN_PREFAULTED_RESIDENT_BYTES..limit_bytes / 8 * 5;
     let keep_headroom = move || {
+        // Without an idle core, the headroom only takes CPU time from requests.
+        // SAFETY: the call takes no pointer. On Linux it affects no other thread.
+        unsafe { nix::libc::nice(19) };
         let mut touched_range = 0..0;
         while let Some(resident_bytes) = read_memory_field(std::process::id(), "VmRSS:") {
             if prefaulted_range.contains(&resident_bytes) {
