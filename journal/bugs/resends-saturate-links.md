@@ -1,4 +1,4 @@
-# Resends of a large transaction saturate a slow network (open in part)
+# Resends of a large transaction saturate a slow network
 
 - **Found by:** a tester of the network
 - **Symptom:** With 2 MB/s from every node, a transaction of 3.6 MB on three partitions needs 10 MB of traffic. It caused 86 to 125 MB, ended
@@ -27,4 +27,5 @@
 | All | dev | 18 | 0 | 15 to 31 MB | 1 | 5.2 s |
 
 [Priorities on links](../link-priorities.md) later replaced fixes 1 and 3 and their tests, and made `repeat_no_request_that_follows_loss` pass.
-Resent appends and staged rows are still logged in full.
+A leader now logs resent appends and staged rows without their rows too, so `grey::log_rows_of_resent_append_once` passes. A client cancels an attempt
+of 64 KiB or more before it resends it. The cancellation returns the outcome if there is one, and otherwise the rows go in a new attempt.

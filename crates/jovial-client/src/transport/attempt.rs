@@ -34,6 +34,9 @@ const MAX_BRIEF_RETRY_AFTER: Duration = Duration::from_millis(100);
 pub(crate) struct AttemptEvents<'a> {
     /// Notified when a send is refused for load while an earlier one may have taken effect.
     pub resend_overloaded: Option<&'a Notify>,
+    /// The first is notified before a large request is sent again while an earlier send may have taken
+    /// effect. The send waits for the second, which tells that the caller could not learn the outcome.
+    pub outcome_query: Option<&'a [Notify; 2]>,
 }
 
 struct Sends<'a> {
@@ -124,8 +127,16 @@ impl Sends<'_> {
         mut update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
         let expectation = self.get_expectation(request);
-        let mut awaited_credit = None;
+        let (mut awaited_credit, mut has_queried) = (None, false);
         loop {
+            if let Some([requested, failed]) = self.events.outcome_query
+                && self.destination.affinity == Affinity::Bulk
+                && self.state.is_indeterminate()
+                && !std::mem::replace(&mut has_queried, true)
+            {
+                requested.notify_one();
+                Box::pin(failed.notified()).await;
+            }
             let credit = awaited_credit.take();
             let Some((node, link)) = self.router.choose_gateway(self.destination, &self.rejecters)
             else {
@@ -160,7 +171,7 @@ impl Sends<'_> {
                     };
                     tracing::trace!(%node, destination = ?self.destination, "sent a request");
                     self.state.record_send();
-                    self.has_sent = true;
+                    (self.has_sent, has_queried) = (true, false);
                     self.flow = self.flow.map(Flow::for_resend);
                     receiver
                 }

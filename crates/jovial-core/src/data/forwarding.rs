@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use jovial_proto::Rejection;
 use jovial_proto::data::{DataRequest, DataResponse, Mutation};
+use jovial_proto::{Rejection, WorkClass};
 use jovial_types::{Error, GroupId, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::outbox::Outgoing;
 use super::requests::needs_floor;
 use super::{DataMessage, DataPlane, Forward};
+use crate::gateway::measure_encoded_bytes;
 use crate::partition::TransactionId;
 use crate::routing::{REPLY_TIMEOUT, TRANSFER_TIMEOUT, is_large_message};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -92,6 +93,16 @@ impl DataPlane {
         request: DataRequest,
     ) {
         let is_large = is_large_message(&request);
+        // A client sends these to the leader that it knows, so this node has probably just been replaced.
+        if is_large
+            && self.routes.was_congested(leader)
+            && WorkClass::of_request(&request, measure_encoded_bytes(&request))
+                == Some(WorkClass::BulkWrite)
+        {
+            return self
+                .outbox
+                .reject(caller, Rejection::NotLeader { group: partition, leader: Some(leader) });
+        }
         if is_large && let Err(rejection) = self.check_backlog(leader) {
             return self.outbox.reject(caller, rejection);
         }

@@ -170,6 +170,11 @@ impl Routes {
         self.links.get(&hop).is_some_and(Link::is_backlogged)
     }
 
+    /// Returns whether a message has lately waited long in the queue of the link to `node`.
+    pub fn was_congested(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.was_congested(self.clock.running_time()))
+    }
+
     /// Returns the input for the plane, if `input` has one. Losses are left to [`Self::poll`].
     pub fn filter_input(&mut self, now: Monotonic, input: Input) -> Option<Input> {
         self.clock.advance(now);

@@ -198,7 +198,6 @@ fn count_logged_copies(store: &Store, key: u64) -> usize {
 
 /// See journal/bugs/resends-saturate-links.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the append was logged more than once")]
 async fn log_rows_of_resent_append_once() {
     const KEY: u64 = 0x5c1e_97a4_3bd8_f260;
     let store = Store::start().await;
