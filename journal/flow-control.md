@@ -89,9 +89,54 @@ A transaction is answered before its decisions are applied, so its coordinator c
 
 A resend of a write that was applied can now be refused for that write's own debit. The client then cancels the attempt, which returns its outcome.
 
+## Where the goodput of a burst went
+
+Traces of the grants and of the requests that each gateway started, and profiles of nodes and clients, showed four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Reads had no limit | They go to the leader, and writes to a follower, so the two never met in a fair queue. A read returned its credits within the same poll. Gateways started up to five times as many reads as commits, which were offered equally | Reads have a rate. While writes wait, it is half of their cost |
+| One window served all classes of a client | Its order of service set the mix, whatever the nodes preferred. Reads that waited in a node shrank the window of commits | A window for each lane |
+| The latency target kept batches small | With three nodes on a core, the base latency is 3 ms, but a write takes 20 to 30 ms at 60% of the peak. A target of 36 ms held the grant near its least | The allowed delay is 100 ms, not 30. A repeated part's latency of 0 no longer counts as the base |
+| Page faults | The thread that touches memory ahead of the heap took 10 to 28% of the core in a burst, and 16% after a restart | It runs at the lowest priority |
+
+Each figure below is one run at an assumed peak of 15,000 table writes a second, with a timeout of 8 s, on a machine with a load average of 25 to 100.
+The spread between equal runs is about as large as the smaller differences.
+
+| Build | Mean goodput in the burst | Lowest in 5 s |
+|---|---|---|
+| Before; two runs | 8,800 and 11,600 | 6,600 and 9,000 |
+| Only the allowed delay, at 300 ms | 8,500 | 6,800 |
+| Only the allowed delay, at 3 s, which is no limit | 13,300 | 11,200 |
+| Rates, lanes and 100 ms | 13,700 | 12,300 |
+| Rates, lanes and 250 ms | 17,200 | 16,100 |
+
+**Wrong guess:** that the latency target was the whole cause. A higher one alone lets more reads in. 250 ms was not adopted: a tenth of the writes would then
+pass the 300 ms after which participants abort a transaction. The gains of rates and of lanes were not measured apart, nor was that of the thread's priority.
+
+A rate adds to the queue for as long as it is too high. In a model with few writes, cutting it by the whole excess of the latency left a quarter of the node idle.
+The square root of the excess leaves a tenth.
+
+## Bulk loads
+
+The fall from 180 to 68 MB/s did not repeat on a quieter machine. With one tenant, the build with credits loaded 150 MB/s at a p99 by second of 12 to 32 ms
+for the others, and 0.5.0 105 MB/s at 8 to 50 ms, in one run each. The trace shows how noise would cause it: the limit shrank whenever others were slow, whatever the cause.
+
+- The target is now the others' latency at the least limit plus 8 ms, as it was for a dominant tenant.
+- One request at a time still carried over 100 MB/s, so the limit in flight is also a rate. It starts at 1 MiB, not 8.
+- At four fifths of the logs' limit, bulk writes are refused and their grant shrinks. The rest is left to small writes.
+
+The gains of these three were not measured apart.
+
+## Reconnections
+
+After a restart, handshakes took a quarter of the core. X25519 had been put first, but a rustls server prefers P-384 in any order, so each
+handshake had a hello retry and a P-384 exchange. Without that group, handshakes took under 5% in the same profile. The rest of the outage is the
+replay of the logs and its page faults: 1.2 and 2.5 s in two runs, depending on how fast the host backed new memory.
+
 ## What remains
 
-- A client resends the rows of an attempt with an unknown outcome before it asks for that outcome, unless the resend is refused.
-- A full log or a backlog of flushes refuses small commits along with bulk writes. The bulk limit kept both away in the run above.
+- A backlog of over 128 files in one group still refuses small commits along with bulk writes.
+- A flood of one tenant's key-range reads may raise the others' commits to the allowed delay of 100 ms.
+- The read of a read-then-write waits with other reads in an overload.
 - A leader that serves only reads has no latency to measure, so only its clients' windows limit them.
-- A bulk load gets a third of its rate beside other tenants on a noisy machine, since its limit stays near one request for each gateway.
