@@ -1,4 +1,4 @@
-# A paused session caller's queued requests block a key's turns (open)
+# A paused session caller's queued requests block a key's turns
 
 - **Found by** a review of the fix of [slow-plan-loses-its-turn.md](slow-plan-loses-its-turn.md). The bug is older.
 - **Symptom:** a paused caller had one turn of 4.75 s and three queued requests. Blind writes waited 4.8 s, and another `read_then_write` 8.1 s.
@@ -11,3 +11,5 @@
   Without blind writes, it waited for all 32 turns of a paused connection, which it did not before. The likely cause is that the leader also cancels
   its request, whose backoff loses to the new ones. The change was discarded. A fix must request no turn for a caller until it is known to run.
 - **Test:** `bound_wait_for_queued_turns_of_paused_caller` is expected to fail.
+
+[Locks](../hot-keys.md) have since replaced turns, and fixed what remained open here.

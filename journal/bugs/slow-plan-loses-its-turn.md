@@ -25,3 +25,5 @@ See also [plan-on-two-partitions-starves.md](plan-on-two-partitions-starves.md) 
 
 **Tests.** `keep_turn_while_a_slow_plan_runs`, `grant_turn_with_requested_extension`, `bound_wait_for_paused_owner_of_extended_turn`,
 `test_keep_turn_while_slow_plan_runs` and `test_release_extended_turn_of_failed_plan`. `test_commit_plan_that_outlasts_longest_turn` is expected to fail.
+
+[Locks](../hot-keys.md) have since replaced turns, and fixed what remained open here.

@@ -8,7 +8,7 @@ pub const MIN_BULK_BYTES: usize = 64 << 10;
 /// The kind of work that a request is. Clients and nodes derive it from the request, so that none can claim another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum WorkClass {
-    /// A commit in a reserved turn, for which the tenant's other commits may be waiting.
+    /// A commit under a lock, for which the tenant's other commits may be waiting.
     ReservedCommit,
     /// A commit, an append or a staged chunk below `MIN_BULK_BYTES`.
     Write,
