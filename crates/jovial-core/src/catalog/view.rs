@@ -67,6 +67,12 @@ pub struct CatalogView {
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
     moving_collections: BTreeSet<CollectionId>,
+    /// The collections that have a `former_owner`.
+    kept_copies: BTreeSet<CollectionId>,
+}
+
+fn iter_partitions(entry: &CollectionEntry) -> impl Iterator<Item = GroupId> {
+    [Some(entry.partition), entry.moving_to].into_iter().flatten()
 }
 
 impl Serialize for CatalogView {
@@ -212,6 +218,11 @@ impl CatalogView {
         self.moving_collections.iter().map(|collection| &self.collections[collection])
     }
 
+    /// Iterates in order of id over the collections that have a `former_owner`.
+    pub fn iter_kept_copies(&self) -> impl Iterator<Item = &CollectionEntry> {
+        self.kept_copies.iter().map(|collection| &self.collections[collection])
+    }
+
     pub fn create_snapshot(&self) -> CatalogDelta {
         CatalogDelta {
             base_version: 0,
@@ -238,6 +249,10 @@ impl CatalogView {
         for tenant in &delta.tenants {
             self.tenant_ids.insert(tenant.name.clone(), tenant.id);
             self.tenants.insert(tenant.id, tenant.clone());
+        }
+        if delta.is_snapshot() {
+            self.load_collections(&delta.collections);
+            return true;
         }
         // After a recovery, a name may pass from one entry to another in any order.
         delta.collections.iter().for_each(|entry| self.remove_collection(entry.id));
@@ -278,25 +293,56 @@ impl CatalogView {
         if entry.is_hidden { &mut self.hidden_ids } else { &mut self.collection_ids }
     }
 
-    fn insert_collection(&mut self, entry: CollectionEntry) {
+    /// Fills an empty view. Building the large indexes at once is much faster than inserting.
+    fn load_collections(&mut self, entries: &[CollectionEntry]) {
+        let (mut names, mut partitions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for entry in entries {
+            if entry.is_dropped || entry.is_hidden {
+                self.insert_name(entry);
+            } else {
+                names.push((entry.name.clone(), entry.id));
+            }
+            for partition in iter_partitions(entry) {
+                partitions.entry(partition).or_default().push(entry.id);
+            }
+            self.count_entry(entry);
+        }
+        self.collection_ids = names.into_iter().collect();
+        self.partition_collections =
+            partitions.into_iter().map(|(group, ids)| (group, ids.into_iter().collect())).collect();
+        self.collections = entries.iter().map(|entry| (entry.id, entry.clone())).collect();
+    }
+
+    fn insert_name(&mut self, entry: &CollectionEntry) {
         if entry.is_dropped {
             self.dropped_ids.insert((entry.name.clone(), entry.id));
         } else {
-            self.get_name_index(&entry).insert(entry.name.clone(), entry.id);
+            self.get_name_index(entry).insert(entry.name.clone(), entry.id);
         }
+    }
+
+    /// Adds `entry` to the counts and to the small indexes.
+    fn count_entry(&mut self, entry: &CollectionEntry) {
         let size = self.tenant_sizes.entry(entry.tenant).or_default();
         size.entry_count += 1;
         size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
-        for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
+        self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
+        self.kept_copies.extend(entry.former_owner.map(|_| entry.id));
+    }
+
+    fn insert_collection(&mut self, entry: CollectionEntry) {
+        self.insert_name(&entry);
+        for partition in iter_partitions(&entry) {
             self.partition_collections.entry(partition).or_default().insert(entry.id);
         }
-        self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
+        self.count_entry(&entry);
         self.collections.insert(entry.id, entry);
     }
 
     fn remove_collection(&mut self, collection: CollectionId) {
         let Some(entry) = self.collections.remove(&collection) else { return };
         self.moving_collections.remove(&collection);
+        self.kept_copies.remove(&collection);
         if entry.is_dropped {
             self.dropped_ids.remove(&(entry.name.clone(), collection));
         } else {
@@ -308,7 +354,7 @@ impl CatalogView {
         if size.entry_count == 0 {
             self.tenant_sizes.remove(&entry.tenant);
         }
-        for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
+        for partition in iter_partitions(&entry) {
             let collections = self.partition_collections.entry(partition).or_default();
             collections.remove(&collection);
             if collections.is_empty() {

@@ -90,6 +90,9 @@ impl DataPlane {
         for (command, applied) in entry.commands.iter().zip(&results) {
             self.pass_on_result(now.monotonic, (group, closed), command, applied);
         }
+        if effects.iter().any(|effect| matches!(effect, Effect::SincesAdvanced)) {
+            self.request_watched_sinces(group);
+        }
         let replica = self.partitions.get_mut(&group).expect("the replica was found above");
         if let Some(leader) = &mut replica.leader {
             let (state, applied) =

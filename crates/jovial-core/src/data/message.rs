@@ -64,7 +64,10 @@ pub enum DataMessage {
 impl DataMessage {
     pub fn is_deferrable(&self) -> bool {
         match self {
-            Self::Request { request: PartitionRequest::Settle(_), .. }
+            Self::Request {
+                request: PartitionRequest::Settle(_) | PartitionRequest::AdvanceAllSinces,
+                ..
+            }
             | Self::Response { response: PartitionResponse::DecisionLogged(_), .. }
             | Self::Read { message: ReadMessage::HasListens, .. }
             | Self::Grant(_) => true,
@@ -113,6 +116,8 @@ pub enum PartitionRequest {
     Pull(Box<Pull>),
     /// The answer to a `Pull`, for the destination's leader.
     Import(Box<ImportPage>),
+    /// A watch receives the sinces, so the leader should keep them all current. Has no response.
+    AdvanceAllSinces,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

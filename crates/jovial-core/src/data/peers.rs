@@ -106,6 +106,7 @@ impl DataPlane {
                 self.release_tables(id, transaction, decision);
             }
             PartitionRequest::Settle(id) => proposals.submit_lazily(Command::Settle(id)),
+            PartitionRequest::AdvanceAllSinces => proposals.rounds.request_all_sinces(),
             PartitionRequest::Postpone(id) => leader.recovery.postpone_recovery(now.monotonic, id),
             PartitionRequest::FindLeader => self.outbox.send(Outgoing::respond(
                 from,
@@ -226,6 +227,17 @@ impl DataPlane {
                 node,
                 DataMessage::Request { partition, request: PartitionRequest::FindLeader },
             ));
+        }
+    }
+
+    /// Asks the leader of `partition` to keep all its sinces current, if a watch gets them from this node.
+    pub(super) fn request_watched_sinces(&mut self, partition: GroupId) {
+        if self.mirror.server.serves_sinces(partition)
+            && let Some(leader) = self.find_leader_node(partition)
+        {
+            let request = PartitionRequest::AdvanceAllSinces;
+            self.outbox
+                .send(Outgoing::Message(leader, DataMessage::Request { partition, request }));
         }
     }
 

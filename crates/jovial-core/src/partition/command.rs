@@ -10,6 +10,7 @@ use jovial_types::{CollectionId, Error, GroupId, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::compaction::SinceBatch;
 use super::{ImportPage, Placement, Rules};
 use crate::storage::StorageCommand;
 
@@ -92,6 +93,7 @@ pub enum Command {
         leases: Vec<LeaseId>,
         expiry: Timestamp,
     },
+    /// Logged before release 0.6.0. It advances every since.
     AdvanceSinces,
     /// `None` means that the catalog no longer assigns the collection to this partition. The entry
     /// is stamped above a floor whose read began after the catalog reached `version`.
@@ -139,6 +141,7 @@ pub enum Command {
     UpdateLosses(LossUpdate),
     /// Applies each member as a `Mutate`, or as an `AdmitDowngrade` if it has no mutation. All are deferrable.
     MutateEach(Vec<(Attempt, Option<Mutation>)>),
+    AdvanceListedSinces(SinceBatch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -13,6 +13,10 @@ const MIN_JUMP: Duration = Duration::from_secs(1);
 /// Beyond this many, the nearest two are merged, which retains history for longer.
 const MAX_JUMP_COUNT: usize = 32;
 
+fn is_jump(start: Timestamp, end: Timestamp) -> bool {
+    start > Timestamp::MIN && end.duration_since(start) > MIN_JUMP
+}
+
 /// Disjoint intervals `start..end`, in increasing order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimelineJumps(Vec<(Timestamp, Timestamp)>);
@@ -20,9 +24,14 @@ pub struct TimelineJumps(Vec<(Timestamp, Timestamp)>);
 impl TimelineJumps {
     /// Records that the closed timestamp rises from `start` to `end`.
     pub fn record_step(&mut self, start: Timestamp, end: Timestamp) {
-        if start > Timestamp::MIN && end.duration_since(start) > MIN_JUMP {
+        if is_jump(start, end) {
             self.insert(start, end);
         }
+    }
+
+    /// Returns whether that step is a jump for which there is no space.
+    pub fn would_merge(&self, start: Timestamp, end: Timestamp) -> bool {
+        self.0.len() == MAX_JUMP_COUNT && is_jump(start, end)
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -357,6 +357,7 @@ impl Partition {
         let mut state =
             Collection { export: None, has_unconsolidated_updates: true, ..moved.state.clone() };
         self.record_origin(&mut state, self.imports[&collection].origin, moved.last_origin_commit);
+        self.index.add_collection(collection, &state);
         self.collections.insert(collection, state);
         self.index_dropped_table(collection);
         for set in &moved.holds {

@@ -51,11 +51,7 @@ impl Partition {
     /// Returns whether no gap can cover one of `sinces`. Only such a downgrade may stay out of the
     /// log, because every replica checks a gap against the holds.
     pub fn is_below_source_uppers(&self, sinces: &CollectionTimes) -> bool {
-        sinces.iter().all(|(collection, since)| {
-            self.collections.get(collection).is_some_and(|state| {
-                state.kind == CollectionKind::Table || *since < state.source_upper
-            })
-        })
+        self.collections.is_below_source_uppers(sinces)
     }
 
     /// Applies an admitted downgrade to this replica alone. The replicated state does not change.
@@ -70,10 +66,12 @@ impl Partition {
         durability: Durability,
     ) -> Outcome {
         let (frozen, collections, rules) = (&self.frozen, &self.collections, self.rules);
+        let dropped = &self.index.dropped;
         let can_raise = |collection, since| {
             // A held time is readable, and one after the drop belongs to the successor.
             let is_past_drop = rules >= Rules::Version3
-                && collections.get(&collection).is_some_and(|it| it.is_ahead_of_drop(since));
+                && dropped.contains(&collection)
+                && collections[&collection].is_ahead_of_drop(since);
             !is_past_drop && !frozen.contains(&collection)
         };
         let mut absent = self.holds.downgrade_holds(id, sinces, durability, can_raise);
@@ -82,14 +80,12 @@ impl Partition {
     }
 
     fn declare_lags(&mut self, id: HoldSetId, declaration: &LagDeclaration) -> Outcome {
-        let (frozen, collections) = (&self.frozen, &self.collections);
+        let (frozen, dropped, collections) = (&self.frozen, &self.index.dropped, &self.collections);
         // Each rise of a hold on a dropped source must be checked against the drop.
         let is_dropped_source =
-            |state: &Collection| state.kind == CollectionKind::Source && state.is_dropped();
-        self.holds.declare_lags(id, declaration, |collection| {
-            !frozen.contains(&collection)
-                && !collections.get(&collection).is_some_and(is_dropped_source)
-        });
+            |id| dropped.contains(&id) && collections[&id].kind == CollectionKind::Source;
+        let can_trail = |id| !frozen.contains(&id) && !is_dropped_source(id);
+        self.holds.declare_lags(id, declaration, can_trail);
         self.downgrade_holds(id, &declaration.sinces, Durability::Logged)
     }
 
@@ -290,13 +286,16 @@ impl Partition {
         state.protects_holds |= rules >= Rules::Version3 && !append.is_derived;
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
         state.protects_holds |= is_first && gap_end.is_none() && is_current;
-        state.source_upper = append.new_upper;
+        let state = self.collections.set_source_upper(source, append.new_upper);
         if let Some(gap_end) = gap_end {
             match state.gaps.iter_mut().find(|(_, end)| *end == append.expected_upper) {
                 Some((_, end)) if is_current => *end = gap_end,
                 _ => state.add_gap(append.expected_upper, gap_end),
             }
             state.last_write = state.last_write.max(gap_end);
+        }
+        if state.has_garbage() {
+            self.index.active.insert(source);
         }
         effects.push(Effect::Appended(source));
         Ok(())

@@ -112,6 +112,19 @@ impl Partition {
         }
     }
 
+    /// Returns `true` only if applying `placement` now would change nothing.
+    pub fn has_placement(&self, collection: CollectionId, placement: &Placement) -> bool {
+        let Placement { ref name, retention, move_count, savepoint_since, .. } = *placement;
+        (placement.role, placement.is_dropped) == (PlacementRole::Owner(None), false)
+            && !self.imports.contains_key(&collection)
+            && self.collections.get(&collection).is_some_and(|state| {
+                (state.export, state.is_dropped(), state.is_hidden())
+                    == (None, false, placement.is_hidden)
+                    && (&state.name, state.retention, state.move_count, state.savepoint_since)
+                        == (name, retention, move_count, savepoint_since)
+            })
+    }
+
     fn apply_placement(
         &mut self,
         collection: CollectionId,
@@ -182,6 +195,7 @@ impl Partition {
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
         state.savepoint_since = placement.savepoint_since;
+        self.index.add_collection(collection, state);
         if placement.role.is_owner() {
             (state.name, state.move_count) = (placement.name.clone(), placement.move_count);
         }
@@ -202,6 +216,7 @@ impl Partition {
             self.holds.end_trailing(collection);
         }
         state.dropped_at.get_or_insert(self.closed);
+        self.index.add_collection(collection, state);
         self.index_dropped_table(collection);
         effects.extend([Effect::PlacementChanged(collection), Effect::ReportChanged]);
     }
@@ -247,6 +262,7 @@ impl Partition {
         self.stages.drop_stages(effects, |_, staged_on| removed.contains(&staged_on));
         for collection in removed {
             self.frozen.remove(&collection);
+            self.index.remove_collection(collection);
             self.pending_drops.remove(&collection);
             self.end_move(collection, effects);
             self.dropped_tables.remove(&collection);

@@ -10,7 +10,7 @@ use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
 use crate::control::{CatalogChanges, CollectionReport};
-use crate::partition::{Command, Export, Partition, Placement, PlacementRole};
+use crate::partition::{Command, Export, MergeCursor, Partition, Placement, PlacementRole};
 use crate::replica::GroupStatus;
 
 fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placement> {
@@ -59,9 +59,15 @@ pub struct CatalogSync {
     arrival_indexes: BTreeMap<(CollectionId, u32), u64>,
     /// The version of the latest `FenceCatalog` that was submitted.
     fenced_version: u64,
+    /// The partition's applied state has every change of placement that is in its log or will be.
+    is_state_current: bool,
 }
 
 impl CatalogSync {
+    pub fn new(is_state_current: bool) -> Self {
+        Self { is_state_current, ..Self::default() }
+    }
+
     pub fn describe_at(&mut self, version: u64, query: DescriptionQuery) {
         self.waiting.push((version, query));
     }
@@ -83,7 +89,7 @@ impl CatalogSync {
             if std::mem::replace(&mut self.fenced_version, version) != version {
                 proposals.submit_after_floor(Command::FenceCatalog { version });
             }
-            (self.version, self.removed) = (None, BTreeMap::new());
+            (self.version, self.removed, self.is_state_current) = (None, BTreeMap::new(), false);
             0
         } else {
             self.submit_changes(id, partition, catalog, changes, proposals);
@@ -91,6 +97,7 @@ impl CatalogSync {
         };
         for (_, query) in self.waiting.extract_if(.., |(version, ..)| *version <= submitted_version)
         {
+            proposals.rounds.request_sinces(partition, &query.collections);
             proposals.submit_barrier(Responder::Descriptions(query));
         }
     }
@@ -108,26 +115,41 @@ impl CatalogSync {
                 partition.collections().keys().chain(partition.imports().keys()).copied().collect();
         }
         if self.version.is_none() || changes.is_some_and(|changes| changes.is_everything) {
-            let mut collections = self.assigned.clone();
-            collections.extend(catalog.iter_partition(id).map(|entry| entry.id));
-            self.submit_placements(id, catalog, &collections, proposals);
+            let entries = catalog.iter_partition(id).map(|entry| (entry.id, Some(entry)));
+            let mut entries = Vec::from_iter(entries);
+            let mut cursor = MergeCursor::default();
+            let others =
+                self.assigned.iter().filter(|it| cursor.find_index(&entries, **it).is_none());
+            let others = Vec::from_iter(others.map(|it| (*it, catalog.get_collection(*it))));
+            entries.extend(others);
+            entries.sort_by_key(|(collection, _)| *collection);
+            self.submit_placements((id, partition), catalog.version(), entries, proposals);
         } else if let Some(changes) = changes {
-            self.submit_placements(id, catalog, &changes.collections, proposals);
+            let entries = changes.collections.iter().map(|it| (*it, catalog.get_collection(*it)));
+            self.submit_placements((id, partition), catalog.version(), entries, proposals);
         }
         self.version = Some(catalog.version());
     }
 
-    fn submit_placements(
+    fn submit_placements<'a>(
         &mut self,
-        id: GroupId,
-        catalog: &CatalogView,
-        collections: &BTreeSet<CollectionId>,
+        (id, partition): (GroupId, &Partition),
+        version: u64,
+        entries: impl IntoIterator<Item = (CollectionId, Option<&'a CollectionEntry>)>,
         proposals: &mut Proposals,
     ) {
-        let mut placements = Vec::new();
-        for collection in collections.iter().copied() {
-            let placement =
-                catalog.get_collection(collection).and_then(|entry| find_placement(id, entry));
+        // A new leader would otherwise log every placement again.
+        let skips_unchanged = std::mem::take(&mut self.is_state_current)
+            && partition.get_suspension_reason().is_none();
+        let (mut placements, mut has_skipped) = (Vec::new(), false);
+        for (collection, entry) in entries {
+            let placement = entry.and_then(|entry| find_placement(id, entry));
+            if skips_unchanged
+                && placement.as_ref().is_some_and(|it| partition.has_placement(collection, it))
+            {
+                has_skipped = true;
+                continue;
+            }
             // A collection that was lost here, and returned to its former owner, moves here again.
             if placement.as_ref().is_some_and(|it| !it.is_dropped && !it.role.is_owner()) {
                 self.removed.remove(&collection);
@@ -139,9 +161,8 @@ impl CatalogSync {
             }
             placements.push((collection, placement));
         }
-        if !placements.is_empty() {
-            let command = Command::ApplyCatalog { version: catalog.version(), placements };
-            proposals.submit_after_floor(command);
+        if has_skipped || !placements.is_empty() {
+            proposals.submit_after_floor(Command::ApplyCatalog { version, placements });
         }
     }
 
@@ -159,15 +180,15 @@ impl CatalogSync {
         let incoming = catalog.iter_moving().filter(|entry| entry.moving_to == Some(id));
         let moves = incoming.map(|entry| (entry.id, entry.move_count));
         let in_use = BTreeSet::from_iter(partition.iter_undecided_on_dropped().map(|(_, it)| it));
-        let dropped = partition.collections().iter().filter(|(collection, state)| {
-            state.dropped_at.is_some_and(|it| it < self.published) && !in_use.contains(*collection)
+        let dropped = partition.iter_dropped().filter(|(collection, state)| {
+            state.dropped_at.is_some_and(|it| it < self.published) && !in_use.contains(collection)
         });
         let removed = self.removed.iter().filter(|(_, closed)| **closed <= self.published);
         let fenced_version =
             catalog.recovery_version().filter(|it| *it == partition.catalog_version());
         CollectionReport {
             catalog_version: partition.catalog_version(),
-            dropped: dropped.map(|(collection, _)| *collection).collect(),
+            dropped: dropped.map(|(collection, _)| collection).collect(),
             removed: removed.map(|(collection, _)| *collection).collect(),
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
             replicated: Vec::new(),
@@ -186,8 +207,9 @@ impl CatalogSync {
         catalog: &CatalogView,
         status: &GroupStatus,
     ) -> Vec<(CollectionId, u32)> {
-        let arrived = catalog.iter_partition(status.group).filter(|entry| {
-            entry.former_owner.is_some() && partition.has_arrived(entry.id, entry.arrival)
+        let arrived = catalog.iter_kept_copies().filter(|entry| {
+            (entry.partition == status.group || entry.moving_to == Some(status.group))
+                && partition.has_arrived(entry.id, entry.arrival)
         });
         let arrivals = arrived.filter_map(|entry| Some((entry.id, entry.arrival?)));
         let get_index =

@@ -7,6 +7,7 @@ mod export_backlog;
 mod losses;
 mod moves;
 mod proposals;
+mod rounds;
 mod state_limits;
 
 use std::cmp::Reverse;
@@ -82,7 +83,7 @@ impl Leader {
             id,
             term,
             proposals: Proposals::new(partition.closed(), term),
-            catalog_sync: CatalogSync::default(),
+            catalog_sync: CatalogSync::new(!partition.has_unmarked_loss(term)),
             imports: Imports::default(),
             export_backlogs: ExportBacklogs::default(),
             state_limits: StateLimits::default(),
@@ -190,7 +191,7 @@ impl Leader {
             let reason = "the partition has not received this version of the catalog".to_owned();
             context.outbox.reject(caller, Rejection::NotReady { reason });
         }
-        if self.proposals.is_stalled() {
+        if self.proposals.rounds.is_stalled() {
             return;
         }
         self.state_limits.invalidate();
@@ -201,7 +202,7 @@ impl Leader {
         if let Some(expiry) = expiries.into_iter().max() {
             self.proposals.submit_lazily(Command::ReleaseLeases { leases, expiry });
         }
-        self.proposals.request_compaction();
+        self.proposals.rounds.begin_round(partition);
     }
 
     /// Returns the partition's report, apart from its replicas and its tenants' sizes.

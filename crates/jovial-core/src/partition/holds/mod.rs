@@ -5,7 +5,7 @@ mod set;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use jovial_proto::CollectionTimes;
@@ -207,8 +207,9 @@ impl HoldTable {
         self.sets.values().flat_map(|set| set.entries().iter().map(|(collection, _)| *collection))
     }
 
-    pub fn has_unlogged(&self) -> bool {
-        self.sets.values().any(HoldSet::has_unlogged)
+    pub fn count_holds_on(&self, collections: &BTreeSet<CollectionId>) -> usize {
+        let collections = sort_collections(collections.iter().copied());
+        self.sets.values().map(|set| iter_matches(&collections, set.entries()).count()).sum()
     }
 
     pub fn count_holds(&self) -> usize {

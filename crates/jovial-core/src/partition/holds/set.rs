@@ -68,10 +68,6 @@ impl HoldSet {
         &self.sinces
     }
 
-    pub fn has_unlogged(&self) -> bool {
-        !self.unlogged.is_empty()
-    }
-
     pub fn get_since(&self, index: usize, durability: Durability) -> Timestamp {
         let trailing = self.trailing.as_ref().map_or(Timestamp::MIN, |it| it.compute_since(index));
         let unlogged = self.unlogged.get(index).filter(|_| durability == Durability::Unlogged);
