@@ -240,6 +240,7 @@ impl DataPlane {
 
     fn poll_replicas(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
         let mut events = Vec::new();
+        self.replicas.set_loading(self.link.catalog().version() == 0);
         let deadline = self.replicas.poll(now.monotonic, outputs, &mut events);
         for event in events {
             self.handle_replica_event(now, event, outputs);

@@ -344,6 +344,11 @@ impl ReplicaHost {
         self.node_state.is_unfit = is_unfit;
     }
 
+    /// While `is_loading`, this node does not count as stable, so no leadership is returned to it.
+    pub fn set_loading(&mut self, is_loading: bool) {
+        self.node_state.is_loading = is_loading;
+    }
+
     /// Above `Normal`, transfers every leadership that a voter with space can take.
     pub fn set_disk_level(&mut self, level: DiskLevel) {
         self.node_state.disk_level = level;

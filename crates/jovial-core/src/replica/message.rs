@@ -20,6 +20,8 @@ pub enum Health {
     /// It is healthy, and has lately given up a leadership, or would have, because its links were congested.
     NarrowLinks,
     Healthy,
+    /// It is healthy, but has yet to load the catalog, which pauses its data plane.
+    Loading,
 }
 
 /// What one host has to tell another after a poll. Without group messages, it is a keepalive.

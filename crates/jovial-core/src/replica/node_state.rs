@@ -70,6 +70,8 @@ pub struct NodeState {
     pub synced_sequence: u64,
     /// The driver has found that this node cannot serve, as with a disk that hangs.
     pub is_unfit: bool,
+    /// As in `Health::Loading`.
+    pub is_loading: bool,
     pub disk_level: DiskLevel,
     /// As in `PayloadValidator`.
     pub adds_rows: fn(&Bytes) -> bool,
@@ -98,6 +100,7 @@ impl NodeState {
             is_sync_stalled: false,
             synced_sequence: 0,
             is_unfit: false,
+            is_loading: false,
             disk_level: DiskLevel::Normal,
             adds_rows: |_| false,
             transfer_budget: 0,
@@ -222,6 +225,9 @@ impl NodeState {
         (peer.is_silent, peer.is_healthy) = (false, message.health != Health::Unhealthy);
         (peer.disk_level, peer.has_narrow_links) =
             (message.disk_level, message.health == Health::NarrowLinks);
+        if message.health == Health::Loading {
+            peer.healthy_ticks = 0;
+        }
         peer.arrival = Some((message.sent_micros, message.echo_micros));
         if message.hears_recipient {
             (peer.is_cut_off, peer.unheard_since) = (false, None);
@@ -294,6 +300,7 @@ impl NodeState {
     pub fn create_message(&mut self, to: NodeId, messages: Vec<GroupMessage>) -> ReplicaMessage {
         let health = match (self.is_healthy(), self.has_narrow_links(self.node)) {
             (false, _) => Health::Unhealthy,
+            (true, _) if self.is_loading => Health::Loading,
             (true, true) => Health::NarrowLinks,
             (true, false) => Health::Healthy,
         };
