@@ -134,6 +134,31 @@ After a restart, handshakes took a quarter of the core. X25519 had been put firs
 handshake had a hello retry and a P-384 exchange. Without that group, handshakes took under 5% in the same profile. The rest of the outage is the
 replay of the logs and its page faults: 1.2 and 2.5 s in two runs, depending on how fast the host backed new memory.
 
+## Results of those changes
+
+Three runs of `0de74e3` on an otherwise idle machine of 32 AMD EPYC vCPUs, with TLS. Four scenarios ran at a time, on separate CPUs and one disk.
+The first three rows are the stress test, and the others are from `experiments/overload/measure.py`. None had a violation or a false expiry.
+The commit also has new batching, holds, advances and reads, so the difference from `00127f0` is not that of flow control alone.
+
+| Scenario | Lowest goodput in 5 s, of the expected | Recovery, s | Target |
+|---|---|---|---|
+| Burst of 5 times; peaks of 22,200, 21,600 and 17,400 | 1.00, 1.07, 1.02 | Never within 59 | Goodput met. **Recovery missed,** and worse than the former 31 to 55 |
+| One node frozen | 0.99, 0.98, 1.00 | 2, never, 5 | Met in one run |
+| All nodes restart | 0.54, 0.57, 0.42 | 6, never, 4 | **Missed,** and worse than two of the three former runs |
+| Burst of 10 times | 0.43, 0.77, 0.88 | Never within 56 | **Missed** |
+| Twice the peak for 60 s | 0.61, 1.05, 0.53; means of 0.81, 1.25, 0.86 | | 90% in one run. At most 0.04% of the failures were `indeterminate` |
+
+| Scenario | Result | Target |
+|---|---|---|
+| `brief.toml` on one core | At least 5,622, 5,475 and 6,083 table writes in every second | Met |
+| A bulk load for 10 s beside `brief.toml` | 118, 95 and 101 MB/s. Others' p99 by second has a median of 17, 19 and 18 ms, and a worst of 132, 26 and 22, against 4 to 6 before. Over the whole run it is 82, 19 and 16. None was refused | Met in two runs, and in every second in one |
+
+On 12 cores of a machine with a load average of 30 to 130, and before the change to resends, every client was current 1.5, 1.4 and 1.0 s after a cut of 5 s; 3.4, 2.4 and 2.2 s
+after one of 40 s; and 1.1, 1.0 and 0.9 s after a restart of all nodes. Scans raised the others' p99 from 30 to 46 ms to 51 to 57 there, which does not test the target.
+
+The causes of the missed recoveries were not traced. One guess is that the ramp now finds a peak at which reads are held back, so that 60% of it is more than 60% of the capacity.
+Another is that the reads' backlog drains last, and the read-then-write transactions, which are 2% and so set the p99, wait in it.
+
 ## What remains
 
 - A backlog of over 128 files in one group still refuses small commits along with bulk writes.

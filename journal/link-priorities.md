@@ -69,6 +69,7 @@ now needs several more round trips, which was not measured. All other figures he
 - **Large commits beside a node with narrow links are slower:** one took 9.6 s and one failed, where 0.5.0 took at most 1.3 s. A trace
   showed that the client still took that node for the leader 3 s after it had stepped down. A gateway now redirects a large write while its link to the leader
   counts as congested. Refreshing the topology at the unknown outcome, and sending short replies around the busy link, were tried first: p99 233 ms against 317, and a commit still failed.
+  With the redirect, three runs of 20 s on 8 cores had a p99 of 173, 42 and 99 ms, and all seven large commits took at most 1.8 s. 0.5.0 had 55 ms in one run on a busy machine.
 - A link that loses its bandwidth suddenly has up to a whole window in flight. It counts as cut until that has arrived.
 - Where all links are narrow, a large commit costs up to one election for each follower, and is sent again.
 
