@@ -70,6 +70,9 @@ Spacing the frames lowers both the CPU time and the latency. Serving clients on 
 - **`quarter.toml` on 12 nodes that share 4 cores** took 97% of them on that idle machine, with a visible p50 of 53 to 91 ms and a p99 of 110 to 250. The build before
   this work acknowledged 4,300 of 20,000 writes a second. There was no room for the first checkpoints, which all nodes take at once, and goodput collapsed for 35 s.
   In a second such collapse, pongs and TLS handshakes took a fifth of the CPU time: a pong waits for the data thread's batch, so clients suspect their gateways.
+- **Clients on the data thread may be wrong on starved nodes.** With the grid, on 4 cores of a busy machine, one run of 24 s each acknowledged every write. With clients
+  on the data thread the visible p50 and p99 were 120 and 564 ms, and the main thread, which runs the handshakes, took 15 millicores. With clients always on a `client` thread that pauses
+  for the same interval they were 110 and 297 ms, and 7 millicores. One pair of runs does not settle it, and that variant was not measured on a free CPU.
 - **Without pressure, the cost still grows with the cluster,** since nothing waits. An eighth of `growth.toml` took 4.9 cores on 6 nodes and 14.6 on 24, against 8.6 and 15.9 before.
   That was measured before messages took the grid.
-- A real CPU quota and separate small machines were not measured.
+- A real CPU quota and separate small machines were not measured. The simulator does not run the policy yet.
