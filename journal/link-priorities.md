@@ -73,4 +73,7 @@ now needs several more round trips, which was not measured. All other figures he
 - A link that loses its bandwidth suddenly has up to a whole window in flight. It counts as cut until that has arrived.
 - Where all links are narrow, a large commit costs up to one election for each follower, and is sent again.
 
+- **Without large commits, a loss of bandwidth still stalls some commits.** In the simulator's `LowBandwidth` fault, 4 of 300 seeds waited 5.1 to 5.9 s at `bde21518`.
+  Seed 4 waited 22.7 s at `9145cc6c`, and seed 2 waited 8.1 s at `02facee8`. The cause is unknown. These clusters have no grid.
+
 Not measured: the return of a frozen node near the peak load, the peak of small commits, and the CPU time of a short message.
