@@ -59,11 +59,20 @@ can leave any subset of the written sectors, so the evidence has to be in that s
 | Let the next record vouch for the previous one | It halves the syncs under load, and an acknowledgement still waits for two |
 | A checksum in each sector of the record | One lost write, or one sector of garbage in a tear, decides the verdict. It also changes the format of segments |
 | A plain second copy | Damage to both copies passes for a tear |
-| A second copy with a sequence and a checksum in each sector | Kept. A tear is proved by a valid older sector, and anything else is repaired or makes the node stale |
+| A second copy with a sequence and a checksum in each sector | Built, and withdrawn. A tear is proved by a valid older sector, and anything else is repaired or makes the node stale |
 
 The copy is in the record's own file, so that one `fdatasync` covers both, and at its far end, so that they are separate writes. Records above 30 KiB keep the second sync,
-because at the peak the disk's bandwidth binds. One case is weaker than before: a disk that loses both writes whole, or reverts the file, within a second before a
-power loss. That is a rollback, which the other voters outvote.
+because at the peak the disk's bandwidth binds.
+
+**The log keeps its second sync,** because the copy misses two losses of an acknowledged record that the watermark detects after a power loss:
+
+| Damage | Remedy |
+|---|---|
+| Zeros from the record through the first page of the copy's area, whose later pages then pass for the newest copy. The tests had an area of one page | Count an invalid first page as a missing copy. Not tried |
+| The file reverts to its contents before the record. The watermark stays unsynced until a later record or the kernel's writeback | None with evidence in the same file |
+
+The design is `experiments/log-engines/tail-copy.patch`. The next one needs its evidence in another file. The figures of [batching](batching.md) and the other
+entries that were measured beside it include its gain.
 
 On `brief.toml` with 3 nodes on an idle 32-core machine, a batch went from about 265 µs of CPU time to 165, and a node from 970 batches a second to 1,400, in one run each.
 The log is still never idle there, so its thread saved only a tenth. The commit p50 went from 3.1 ms to 2.0 with the same threads, together with other changes.

@@ -13,8 +13,7 @@ damage and a tear. It erred in both directions.
 the watermark was never acknowledged, and any other that is invalid was damaged. If the watermark itself is lost at a reboot,
 the node is stale unless the file exists and nothing follows the last valid record.
 
-**Cost.** Two syncs in sequence for each batch of the log, instead of one. Small records have since got
-[a copy that shares their sync](../write-ahead-log.md#one-sync-for-each-record).
+**Cost.** Two syncs in sequence for each batch of the log, instead of one.
 
 **Tests** in `jovial-log`: `sync_before_a_write_returns`, `drop_any_torn_record_after_a_power_loss`,
 `detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss` and `distrust_an_end_that_no_watermark_confirms`. The second

@@ -2,9 +2,8 @@
 //!
 //! # Guarantees
 //!
-//! - [`Log::write`] stores its commands atomically, with one `fdatasync`. A small record has a copy
-//!   that shares the sync, and a large one is followed by a sync of the watermark. So damage to a
-//!   write that succeeded never passes for a torn write.
+//! - [`Log::write`] stores its commands atomically, with one write and one `fdatasync`. It then syncs
+//!   the watermark, so damage to a write that succeeded never passes for a torn write.
 //! - [`Log::open`] returns the result of every write that succeeded, or reports that it cannot be
 //!   sure: it then marks each replica as recovering, durably, before it returns.
 //! - Corrupt, misplaced and outdated bytes are never returned, nor taken for the end of the log.
@@ -27,7 +26,6 @@ mod recovery;
 mod replay;
 mod scrubber;
 mod segment;
-mod tail_copy;
 mod version1;
 mod watermark;
 
@@ -48,7 +46,6 @@ use crate::record::{ALIGNMENT_BYTES, FileKey, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
 use crate::scrubber::{DEFAULT_SCRUB_INTERVAL, Scrubber};
 use crate::segment::Segment;
-use crate::tail_copy::CopyArea;
 use crate::watermark::Watermark;
 
 /// The default directory of [`LogConfig::marker_path`].
@@ -119,8 +116,6 @@ pub struct Log {
     /// The number of sealed segments above which entries are relocated.
     sealed_limit: usize,
     record: RecordBuilder,
-    /// A reusable buffer for the tail copy.
-    copy: Vec<u8>,
     has_failed: bool,
     corruption_count: u64,
     pool: SegmentPool,
@@ -180,7 +175,6 @@ impl Log {
             segment_bytes,
             sealed_limit: 0,
             record: RecordBuilder::default(),
-            copy: Vec::new(),
             has_failed: false,
             corruption_count: recovered.is_corrupt.into(),
             pool,
@@ -210,8 +204,7 @@ impl Log {
         self.advance_scrub();
         self.record.start();
         // The margin lets most records end inside the allocated space. Without a spare file, the segment grows.
-        let area = CopyArea::new(self.current.file.key, self.segment_bytes);
-        let is_full = self.current.end_offset + self.segment_bytes / 32 >= area.offset;
+        let is_full = self.current.end_offset >= self.segment_bytes - self.segment_bytes / 32;
         if (is_full || self.current.file.is_damaged)
             && let Some(file) = self.pool.take_file()
         {
@@ -296,34 +289,16 @@ impl Log {
         };
         let (SegmentFile { file, path, key, .. }, offset) =
             (&self.current.file, self.current.end_offset);
-        let record_bytes = self.record.len();
-        let end_offset = (offset + record_bytes).next_multiple_of(ALIGNMENT_BYTES);
+        let end_offset = (offset + self.record.len()).next_multiple_of(ALIGNMENT_BYTES);
         // Writing up to the end of the page spares the kernel from reading the page first.
         let padded_bytes = end_offset.next_multiple_of(PAGE_BYTES) - offset;
         let bytes = self.record.finish(header, *key, offset, padded_bytes);
-        let area = CopyArea::new(*key, self.segment_bytes);
-        let (is_area_in_use, is_area_free) =
-            (self.watermark.get_area() == Some(area), end_offset <= area.offset);
-        if is_area_in_use && !is_area_free {
-            self.watermark.release_area()?;
-        }
         file.write_all_at(bytes, offset as u64).with_path("write", path)?;
-        let has_copy = is_area_in_use && is_area_free && record_bytes <= area.get_capacity();
-        if has_copy || (is_area_free && !is_area_in_use) {
-            let copied = if has_copy { &bytes[..record_bytes] } else { &[] };
-            area.encode_copy(header.sequence, offset, copied, &mut self.copy);
-            file.write_all_at(&self.copy, area.offset as u64).with_path("write", path)?;
-        }
         file.sync_data().with_path("sync", path)?;
         self.synced.sequence = header.sequence;
         (self.current.sequences.end, self.current.end_offset) = (header.sequence + 1, end_offset);
         self.marker.write(self.synced)?;
-        // A released file is overwritten, so no durable watermark may need it.
-        if has_copy && released.is_empty() {
-            self.watermark.advance(header)?;
-        } else {
-            self.watermark.write_durably(header, is_area_free.then_some(area))?;
-        }
+        self.watermark.write(header)?;
         released.into_iter().for_each(|file| self.pool.release_file(file));
         self.pool.replenish();
         Ok(())

@@ -1,9 +1,8 @@
 //! Reads the log back at start.
 //!
 //! Only the last record can be torn by a crash, because each is synced before the next is written.
-//! A record is therefore lost, and not torn, if a later one exists, the watermark names it, or its
-//! tail copy does not show a tear. Replay continues after it, and the digests show which groups it
-//! mattered to.
+//! A record is therefore lost, and not torn, if a later one exists or the watermark names it. Replay
+//! continues after it, and the digests show which groups it mattered to.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::fs::FileExt;
@@ -19,7 +18,6 @@ use crate::record::{
 };
 use crate::replay::Replay;
 use crate::segment::Segment;
-use crate::tail_copy::{CopyArea, TailCopy};
 use crate::watermark::{is_watermark_missing, read_watermark};
 use crate::{LogConfig, PAGE_BYTES, version1};
 
@@ -33,7 +31,7 @@ pub struct RecoveredLog {
     pub is_truncated: bool,
     /// Some bytes could not be read, and may have been the newest records.
     pub has_unreadable_bytes: bool,
-    /// The watermark or the tail copy is lost, and an acknowledged record may have followed the last valid one.
+    /// The watermark is lost, and an acknowledged record may have followed the last valid one.
     pub is_end_unknown: bool,
     /// The segments are damaged or outdated, so all of `groups` must be written again.
     pub needs_rewrite: bool,
@@ -116,52 +114,9 @@ impl Format {
     }
 }
 
-/// What the tail copy shows about the end of the log.
-#[derive(Default)]
-struct TailEvidence {
-    /// The highest sequence that may have been acknowledged, among those that the copy names.
-    sequence: u64,
-    /// The sequence of the record that was restored from the copy.
-    restored_sequence: Option<u64>,
-    /// Damage may have hidden the copy of a later record.
-    is_damaged: bool,
-    /// Nothing is left of the area, so the same damage may have erased the last records.
-    is_missing: bool,
-}
-
-/// Reads the tail copy in `area`, and restores its record if that is invalid.
-fn restore_tail(files: &mut [SegmentFile], area: CopyArea) -> Result<TailEvidence, LogError> {
-    let missing = TailEvidence { is_missing: true, ..TailEvidence::default() };
-    let Some(file) = files.iter_mut().find(|file| file.key == area.key) else { return Ok(missing) };
-    let contents = read_prefix(file, usize::MAX)?;
-    let mut restored_sequence = None;
-    let sequence = match area.decode_copy(&contents) {
-        TailCopy::Missing => return Ok(missing),
-        TailCopy::Torn { sequence } => sequence.saturating_sub(1),
-        TailCopy::Damaged { sequence } => sequence,
-        TailCopy::Complete(location, record) => {
-            // After a failure the record stays invalid, and counts as lost.
-            if contents[location.offset.min(contents.len())..].starts_with(&record)
-                || file.file.write_all_at(&record, location.offset as u64).is_err()
-            {
-                location.sequence
-            } else {
-                tracing::warn!(location.sequence, "restored the last log record from its copy");
-                *restored_sequence.insert(location.sequence)
-            }
-        }
-    };
-    let is_damaged = !area.is_first_sector_valid(&contents);
-    Ok(TailEvidence { sequence, restored_sequence, is_damaged, is_missing: false })
-}
-
 pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let (mut files, lost_paths) = open_segment_files(config)?;
-    let stored = read_watermark(config);
-    let watermark = stored.map(|stored| stored.header);
-    let tail = stored.and_then(|stored| stored.area).map(|area| restore_tail(&mut files, area));
-    let tail = tail.transpose()?.unwrap_or_default();
-    let synced_sequence = watermark.map_or(0, |header| header.sequence);
+    let watermark = read_watermark(config);
     let mut format = Format::Current;
     let mut newest_headers = format.find_newest_headers(&mut files, watermark)?;
     let last_sequence = newest_headers.iter().flatten().map(|header| header.sequence).max();
@@ -214,7 +169,7 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let (groups, is_damaged) = replay.finish(last);
     recovered.groups = groups;
     recovered.has_unreadable_bytes |= !recovered.lost_paths.is_empty();
-    recovered.last_sequence = last.sequence.max(synced_sequence).max(tail.sequence);
+    recovered.last_sequence = last.sequence.max(watermark.map_or(0, |header| header.sequence));
     recovered.is_truncated = recovered.last_sequence > last.sequence;
     if recovered.is_truncated {
         tracing::error!(
@@ -231,15 +186,10 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
             "the watermark of the write-ahead log is corrupt or missing"
         );
     }
-    if tail.is_missing || tail.is_damaged || stored.is_some_and(|stored| stored.is_area_lost) {
-        recovered.is_end_unknown = has_partial_tail || tail.is_missing;
-        tracing::error!(has_partial_tail, "the copy of the last log record is corrupt or missing");
-    }
     let has_lost_bytes = is_damaged || recovered.is_truncated || recovered.has_unreadable_bytes;
     recovered.needs_rewrite = has_lost_bytes || format == Format::Version1;
     recovered.is_corrupt = has_lost_bytes
         || recovered.is_end_unknown
-        || tail.restored_sequence.is_some_and(|sequence| sequence <= synced_sequence)
         || recovered.free_files.iter().any(|file| file.is_damaged);
     Ok(recovered)
 }

@@ -17,8 +17,6 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 const SEGMENT_BYTES: usize = 16 << 10;
-/// The area of the tail copy in a segment of that size.
-const COPY_AREA: Range<usize> = 12 << 10..16 << 10;
 
 struct Fixture {
     root: TempDir,
@@ -103,25 +101,18 @@ impl Fixture {
         fs::remove_file(&self.config.marker_path).unwrap();
     }
 
-    /// Returns the segment that has `text` in a record, and the offset in it.
+    /// Returns the segment that has `text`, and the offset in it.
     fn find_text(&self, text: &str) -> Option<(PathBuf, usize)> {
         self.list_segments().into_iter().find_map(|path| {
-            let mut bytes = fs::read(&path).ok()?;
-            bytes.truncate(COPY_AREA.start);
+            let bytes = fs::read(&path).ok()?;
             Some((path, bytes.windows(text.len()).position(|window| window == text.as_bytes())?))
         })
     }
 
-    /// Flips a bit of the stored `text`, and of its tail copy if it has one.
+    /// Flips a bit of the stored `text`.
     fn damage_text(&self, text: &str) {
         let (path, offset) = self.find_text(text).unwrap();
-        edit_file(&path, |bytes| {
-            bytes[offset] ^= 1;
-            let mut copies = bytes[COPY_AREA].windows(text.len());
-            if let Some(offset) = copies.position(|window| window == text.as_bytes()) {
-                bytes[COPY_AREA.start + offset] ^= 1;
-            }
-        });
+        edit_file(&path, |bytes| bytes[offset] ^= 1);
     }
 
     fn save_image(&self, name: &str) -> PathBuf {
@@ -217,11 +208,8 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     marker[24..].fill(0);
     let watermark_path = fixture.config.directory.join("watermark");
     let watermark = fs::read(&watermark_path).unwrap();
-    let path = fixture.find_text("synced").unwrap().0;
-    let old = fs::read(&path).unwrap();
     fixture.append(&mut log, "torn record");
     drop(log);
-    edit_file(&path, |bytes| bytes[COPY_AREA].copy_from_slice(&old[COPY_AREA]));
     fs::write(watermark_path, watermark).unwrap();
     fs::write(marker_path, marker).unwrap();
     fixture.damage_text("torn record");
@@ -231,43 +219,20 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     }
 }
 
-/// The segment with the last record before a power loss.
-struct LastWrite {
-    path: PathBuf,
-    old: Vec<u8>,
-    new: Vec<u8>,
-    /// The bytes of the record up to its last nonzero one.
-    record: Range<usize>,
-    /// Whether the record has a tail copy. Otherwise the watermark was synced after it.
-    has_copy: bool,
-}
-
-impl LastWrite {
-    /// Returns the sectors of `range` that the write has changed, each alone and with all that follow it.
-    fn list_lost_ranges(&self, range: Range<usize>) -> Vec<Range<usize>> {
-        let starts = (range.start / 512 * 512..range.end).step_by(512);
-        let ranges = starts.flat_map(|start| [start..start + 512, start..range.end]);
-        ranges.filter(|lost| self.old[lost.clone()] != self.new[lost.clone()]).collect()
-    }
-
-    fn undo_range(&self, bytes: &mut [u8], lost: &Range<usize>) {
-        bytes[lost.clone()].copy_from_slice(&self.old[lost.clone()]);
-    }
-}
-
 /// Writes a last record, in a new segment if `is_first`, and deletes the marker as a power loss does.
-/// It also undoes the watermark, unless `is_acknowledged` and the record has no copy.
+/// Unless `is_acknowledged`, it also undoes the watermark. Returns the segment, its previous contents
+/// and the bytes of the record up to its last nonzero one.
 fn write_until_power_loss(
     fixture: &mut Fixture,
     is_first: bool,
     is_acknowledged: bool,
     text: &str,
-) -> LastWrite {
+) -> (PathBuf, Vec<u8>, Range<usize>) {
     let mut log = fixture.open().log;
     fixture.append(&mut log, "first");
     let watermark_path = fixture.config.directory.join("watermark");
     let deadline = Instant::now() + Duration::from_secs(60);
-    let (watermark, write) = loop {
+    let (watermark, path, old, record) = loop {
         assert!(Instant::now() < deadline);
         let watermark = fs::read(&watermark_path).unwrap();
         let segments = fixture.list_segments().into_iter();
@@ -275,63 +240,44 @@ fn write_until_power_loss(
             segments.map(|it| (it.clone(), fs::read(it).unwrap_or_default())).collect();
         let text = format!("{}:{text}", fixture.expected[&GroupId(2)].entries.len());
         fixture.append(&mut log, &text);
-        // A record that begins in or beyond the area has no copy, and is of no interest here.
-        let Some((path, _)) = fixture.find_text(&text) else { continue };
+        let path = fixture.find_text(&text).unwrap().0;
         let mut old = old.get(&path).cloned().unwrap_or_default();
         let new = fs::read(&path).unwrap();
         old.resize(new.len(), 0);
-        let mut pairs = old.iter().zip(&new).take(COPY_AREA.start);
-        let start = pairs.clone().position(|(old, new)| old != new).unwrap() / 8 * 8;
-        let end = pairs.rposition(|(old, new)| old != new).unwrap() + 1;
+        let start = old.iter().zip(&new).position(|(old, new)| old != new).unwrap() / 8 * 8;
+        let end = old.iter().zip(&new).rposition(|(old, new)| old != new).unwrap() + 1;
         if (start == 0) == is_first {
-            let has_copy = !is_first && old[COPY_AREA] != new[COPY_AREA];
-            break (watermark, LastWrite { path, old, new, record: start..end, has_copy });
+            break (watermark, path, old, start..end);
         }
     };
     drop(log);
-    if !is_acknowledged || write.has_copy {
+    if !is_acknowledged {
         fs::write(watermark_path, watermark).unwrap();
     }
     fixture.reboot();
-    write
+    (path, old, record)
 }
 
-/// Returns texts of several sectors. One sector of the second has a single nonzero byte, and the third
-/// is too long for a tail copy.
-fn build_long_texts() -> [String; 3] {
-    let build_dense = |count| (0..count).map(|index| format!("{index},")).collect();
-    [build_dense(300), format!("{0}\x01{0}", "\0".repeat(1100)), build_dense(1100)]
-}
-
-/// Opens `image` after `edit` of the file `path`. Returns the verdict, and whether no entry is missing.
-fn open_edited(
-    fixture: &Fixture,
-    (image, path): (&Path, &Path),
-    edit: impl FnOnce(&mut Vec<u8>),
-) -> (Trust, bool) {
-    fixture.restore_image(image);
-    edit_file(path, edit);
-    let opened = fixture.open();
-    fixture.reboot();
-    let entries = opened.groups.get(&GroupId(2)).map(|log| &log.entries);
-    (opened.trust, entries == Some(&fixture.expected[&GroupId(2)].entries))
+/// Returns two texts of several sectors. One sector of the second has a single nonzero byte.
+fn build_long_texts() -> [String; 2] {
+    let dense = (0..300).map(|index| format!("{index},")).collect();
+    [dense, format!("{0}\x01{0}", "\0".repeat(1100))]
 }
 
 #[test]
 fn drop_any_torn_record_after_a_power_loss() {
-    let [dense, sparse, long] = build_long_texts();
-    for (is_first, text) in [(false, &dense), (true, &dense), (false, &sparse), (false, &long)] {
+    let [dense, sparse] = build_long_texts();
+    for (is_first, text) in [(false, &dense), (true, &dense), (false, &sparse)] {
         let mut fixture = Fixture::new(0);
-        let write = write_until_power_loss(&mut fixture, is_first, false, text);
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, false, text);
         let image = fixture.save_image("image");
-        let lost_copies = write.list_lost_ranges(COPY_AREA).into_iter().take(10);
-        for lost_copy in lost_copies.chain(std::iter::once(0..0)) {
-            for lost in write.list_lost_ranges(write.record.start..COPY_AREA.start) {
-                let (trust, _) = open_edited(&fixture, (&image, &write.path), |bytes| {
-                    write.undo_range(bytes, &lost);
-                    write.undo_range(bytes, &lost_copy);
-                });
-                assert_eq!(trust, Trust::Unverified, "{is_first}, {lost:?}, {lost_copy:?}");
+        for start in (record.start / 512 * 512..record.end).step_by(512) {
+            for lost in [start..start + 512, start..old.len()] {
+                fixture.restore_image(&image);
+                edit_file(&path, |bytes| bytes[lost.clone()].copy_from_slice(&old[lost.clone()]));
+                let trust = fixture.open().trust;
+                assert_eq!(trust, Trust::Unverified, "is_first={is_first}, lost={lost:?}");
+                fixture.reboot();
             }
         }
     }
@@ -339,70 +285,38 @@ fn drop_any_torn_record_after_a_power_loss() {
 
 #[test]
 fn detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss() {
-    let [dense, sparse, long] = build_long_texts();
+    let [dense, sparse] = build_long_texts();
     let short = "acknowledged".to_owned();
-    for (is_first, text) in
-        [(false, &short), (false, &dense), (true, &dense), (false, &sparse), (false, &long)]
-    {
+    for (is_first, text) in [(false, &short), (false, &dense), (true, &dense), (false, &sparse)] {
         let mut fixture = Fixture::new(0);
-        let write = write_until_power_loss(&mut fixture, is_first, true, text);
-        assert_eq!(write.has_copy, !is_first && *text != long);
-        let (image, record) = (fixture.save_image("image"), write.record.clone());
-        let check_damage = |description: String, damage: &dyn Fn(&mut Vec<u8>)| {
-            let expected = if write.has_copy { Trust::Unverified } else { Trust::Stale };
-            let result = open_edited(&fixture, (&image, &write.path), damage);
-            assert_eq!(result, (expected, write.has_copy), "is_first={is_first}, {description}");
-            let (trust, _) = open_edited(&fixture, (&image, &write.path), |bytes| {
-                damage(bytes);
-                bytes[COPY_AREA.start + 100] ^= 1;
-            });
-            assert_eq!(trust, Trust::Stale, "and the copy: is_first={is_first}, {description}");
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, true, text);
+        let (image, new) = (fixture.save_image("image"), fs::read(&path).unwrap());
+        let open_edited = |edit: &dyn Fn(&mut Vec<u8>)| {
+            fixture.restore_image(&image);
+            edit_file(&path, edit);
+            let trust = fixture.open().trust;
+            fixture.reboot();
+            trust
         };
-        let result = open_edited(&fixture, (&image, &write.path), |_| {});
-        assert_eq!(result, (Trust::Unverified, true), "is_first={is_first}");
+        assert_eq!(open_edited(&|_| {}), Trust::Unverified, "is_first={is_first}");
         // The record's header is within the first 72 bytes.
         let offsets = record.clone().take(72).step_by(3).chain(record.clone().step_by(199));
         for offset in offsets.chain([record.end - 1]) {
-            check_damage(format!("offset={offset}"), &|bytes| bytes[offset] ^= offset as u8 | 1);
+            let trust = open_edited(&|bytes| bytes[offset] ^= offset as u8 | 1);
+            assert_eq!(trust, Trust::Stale, "is_first={is_first}, offset={offset}");
         }
         // Damage that looks like a torn write.
-        for lost in write.list_lost_ranges(record.start..COPY_AREA.start) {
-            check_damage(format!("lost={lost:?}"), &|bytes| write.undo_range(bytes, &lost));
+        for start in (record.start / 512 * 512..record.end).step_by(512) {
+            for lost in [start..start + 512, start..old.len()] {
+                if old[lost.clone()] != new[lost.clone()] {
+                    let trust = open_edited(&|bytes| {
+                        bytes[lost.clone()].copy_from_slice(&old[lost.clone()])
+                    });
+                    assert_eq!(trust, Trust::Stale, "is_first={is_first}, lost={lost:?}");
+                }
+            }
         }
     }
-}
-
-#[test]
-fn lose_nothing_with_a_damaged_tail_copy_and_detect_the_loss_of_both_copies() {
-    let mut fixture = Fixture::new(0);
-    let write = write_until_power_loss(&mut fixture, false, true, &build_long_texts()[0]);
-    let image = fixture.save_image("image");
-    for start in COPY_AREA.step_by(512) {
-        let damage = |bytes: &mut Vec<u8>| bytes[start..start + 512].fill(0);
-        let result = open_edited(&fixture, (&image, &write.path), damage);
-        assert_eq!(result, (Trust::Unverified, true), "start={start}");
-    }
-    let record_start = write.record.start;
-    for length in [record_start, SEGMENT_BYTES] {
-        let damage = |bytes: &mut Vec<u8>| {
-            bytes.truncate(record_start);
-            bytes.resize(length, 0);
-        };
-        assert_eq!(open_edited(&fixture, (&image, &write.path), damage).0, Trust::Stale);
-    }
-}
-
-#[test]
-fn keep_records_that_overwrite_the_area_of_the_tail_copy() {
-    let mut fixture = Fixture::new(0);
-    let mut log = fixture.open().log;
-    fixture.append(&mut log, "first");
-    fixture.append(&mut log, &"x".repeat(SEGMENT_BYTES));
-    drop(log);
-    fixture.reboot();
-    let opened = fixture.open();
-    assert_eq!((opened.trust, opened.log.corruption_count()), (Trust::Unverified, 0));
-    assert_eq!(opened.groups[&GroupId(2)].entries, fixture.expected[&GroupId(2)].entries);
 }
 
 #[test]
@@ -478,11 +392,7 @@ fn lost_end_is_stale_without_a_marker() {
         |fixture, _| fixture.damage_text("acknowledged"),
         |_, path| fs::remove_file(path).unwrap(),
         |_, path| edit_file(path, Vec::clear),
-        |_, path| {
-            edit_file(path, |bytes| {
-                [0..4096, COPY_AREA].into_iter().for_each(|it| bytes[it].fill(0))
-            })
-        },
+        |_, path| edit_file(path, |bytes| bytes[..4096].fill(0)),
         |_, path| fs::rename(path, path.with_file_name("other.segment")).unwrap(),
         |fixture, path| _ = fs::copy(fixture.find_text("first").unwrap().0, path).unwrap(),
     ];

@@ -180,18 +180,14 @@ async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
     store.assert_keys(&tables[..1], &[1]).await;
 }
 
-/// Returns the highest number of copies of `key` in the records of one node's log.
+/// Returns the highest number of copies of `key` in one node's log.
 fn count_logged_copies(store: &Store, key: u64) -> usize {
-    /// The end of a segment repeats its newest record. These tests' records never reach it.
-    const TAIL_COPY_BYTES: usize = 32 << 10;
-    let count_keys = |file: Vec<u8>| {
-        let records = &file[..file.len().saturating_sub(TAIL_COPY_BYTES)];
-        records.windows(8).filter(|it| *it == key.to_be_bytes()).count()
-    };
     let count_copies = |index| {
         let files = store.cluster.get_data_directory(index).join("log").read_dir().unwrap();
         let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
-        contents.map(count_keys).sum::<usize>()
+        contents
+            .map(|it| it.windows(8).filter(|it| *it == key.to_be_bytes()).count())
+            .sum::<usize>()
     };
     (0..3).map(count_copies).max().unwrap()
 }
