@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_core::control::{ControlOutput, ControlPlane, REPORT_INTERVAL, force_quorum};
-use jovial_core::data::DataPlane;
+use jovial_core::data::{DataMessage, DataPlane};
 use jovial_core::frontier::Publisher;
 use jovial_core::gateway::AdmissionLimits;
 use jovial_core::replica::{
@@ -23,6 +23,7 @@ use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{ClusterSecret, Topology};
+use jovial_proto::data::DataRequest;
 use jovial_proto::data::DataResponse;
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::{GroupId, NodeId, Timestamp};
@@ -285,6 +286,7 @@ impl Node {
         };
         control.set_admission_limits(limits);
         data.set_admission_limits(limits);
+        data.set_forced_deferral(environment.scenario.has_busy_gateways);
         vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
     }
 
@@ -591,6 +593,11 @@ impl Node {
                 self.push_input(environment, plane, Input::Peer { from: to, message })
             }
             Output::Send { to, plane, message } => {
+                if matches!(&message, PeerMessage::Data(DataMessage::Forward(forward))
+                    if matches!(forward.request, DataRequest::MutateEach { .. }))
+                {
+                    environment.invariants.record_coverage("merged requests");
+                }
                 environment.send_peer_message((self.id, source), (to, plane), message)
             }
             Output::Reply { caller, result } => {

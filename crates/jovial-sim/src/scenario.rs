@@ -70,6 +70,8 @@ pub struct Scenario {
     pub has_clock_drift: bool,
     pub has_busy_session: bool,
     pub has_trailing_holds: bool,
+    /// Gateways defer and merge mutations, as if they had many clients.
+    pub has_busy_gateways: bool,
     pub has_late_release: bool,
     pub has_quotas: bool,
     /// A client commits 300 kB at a time, in the others' partitions. No seed selects it.
@@ -226,6 +228,7 @@ impl Scenario {
             operation_interval: choose_millis(random, operation_intervals),
             source_mode: choose(random, &[Present, Present, Offsets, FarAhead, Closed]),
             has_trailing_holds: random.random_bool(0.4),
+            has_busy_gateways: profile == Profile::Store && resources.random_bool(0.4),
         };
         if profile == Profile::Burst {
             return scenario.configure_burst();

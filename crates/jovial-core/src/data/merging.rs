@@ -126,6 +126,11 @@ impl MergedRequests {
 }
 
 impl DataPlane {
+    /// For the simulator, whose few clients would otherwise never be merged. See `journal/advances.md`.
+    pub fn set_forced_deferral(&mut self, is_forced: bool) {
+        self.deferral.is_forced = is_forced;
+    }
+
     pub(super) fn send_held_requests(&mut self, now: Now, leader: NodeId) {
         for (caller, request) in self.merged.merge_requests(self.deferral.take_held(leader)) {
             self.deferral.deferred_callers.insert(caller);

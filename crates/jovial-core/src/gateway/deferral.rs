@@ -27,6 +27,8 @@ pub struct Deferral {
     held: BTreeMap<NodeId, (Monotonic, Vec<(Caller, DataRequest)>)>,
     /// The requests that a gateway has deferred and that have not joined a leader's queue yet.
     pub deferred_callers: FxHashSet<Caller>,
+    /// Whether it defers the mutations of every client, even while it has few.
+    pub is_forced: bool,
 }
 
 impl Deferral {
@@ -42,10 +44,13 @@ impl Deferral {
     }
 
     pub fn should_defer(&self, now: Monotonic, caller: Caller, request: &DataRequest) -> bool {
+        let is_busy = || {
+            self.answered.len() == BUSY_CLIENT_COUNT
+                && now < self.answered[0].1 + 2 * MAX_DEFERRAL
+                && self.answered.iter().all(|(connection, _)| *connection != caller.connection)
+        };
         matches!(request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable())
-            && self.answered.len() == BUSY_CLIENT_COUNT
-            && now < self.answered[0].1 + 2 * MAX_DEFERRAL
-            && self.answered.iter().all(|(connection, _)| *connection != caller.connection)
+            && (self.is_forced || is_busy())
     }
 
     pub fn hold_request(
