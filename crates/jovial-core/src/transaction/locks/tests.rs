@@ -286,3 +286,91 @@ fn cancel_queued_requests_of_lease_whose_lock_timed_out() {
     let events = poll_table(&mut table, START + MIN_LOCK_TIMEOUT);
     assert_eq!(events, ["2 Refused", "3 Refused", "5 Locked"]);
 }
+
+/// The callers of a session share its lease, so the timeout of one's lock refuses the others' requests.
+#[test]
+fn bound_wait_for_queued_locks_of_paused_caller() {
+    let request_session_lock = |table: &mut Table, now, owner| {
+        let request = build_request(owner, ACQUIRE, "a");
+        let id = LockId { lease: LeaseId(1), ..request.id };
+        table.handle_request(now, LockRequest { id, ..request });
+    };
+    // Requests 1 to 4 belong to the paused caller, and request 5 to another.
+    let mut table = Table::default();
+    (1..=5).for_each(|owner| request_session_lock(&mut table, START, owner));
+    assert_eq!(poll_table(&mut table, START), ["1 Locked"]);
+    renew_lock(&mut table, START, 1, Duration::MAX);
+    let now = START + MAX_LOCK_TIMEOUT;
+    let write_at = START + (MAX_LOCK_TIMEOUT - MAX_WRITE_WAIT / 2);
+    assert_eq!(poll_table(&mut table, write_at), NO_EVENTS);
+    delay_write(&mut table, write_at, build_write(None, &["a"]), "write");
+    assert_eq!(table.get_deadline(), Some(now));
+    let expected = ["write", "2 Refused", "3 Refused", "4 Refused", "5 Refused"];
+    assert_eq!(poll_table(&mut table, now), expected);
+    // The session returns those reads without locks, so only the running caller asks again.
+    request_session_lock(&mut table, now, 5);
+    assert_eq!(poll_table(&mut table, now), ["5 Locked"]);
+}
+
+/// Returns how long a write waits for its claims on partitions whose key is always locked, each by
+/// plans of its duration in `plan_durations_ms`. The write is first aborted at `aborted_at_ms`.
+fn measure_wait_for_claims(plan_durations_ms: [u64; 6], aborted_at_ms: u64) -> Option<Duration> {
+    const WRITER: u64 = 0;
+    let claim = |action| {
+        let started_at = ORIGIN + Duration::from_millis(aborted_at_ms) - WRITE_PRIORITY_LEAD;
+        let id = LockId { number: encode_lock_number(started_at, 0), lease: LeaseId(WRITER) };
+        LockRequest { id, ..build_request(WRITER, action, "a") }
+    };
+    // Each has the owner and the end of its current plan, and whether it has granted the claim.
+    let mut partitions = plan_durations_ms.map(|_| (Table::default(), 0, u64::MAX, false));
+    for now_ms in 1..aborted_at_ms + 7000 {
+        let now = START + Duration::from_millis(now_ms);
+        for (index, (table, owner, end_ms, is_claimed)) in partitions.iter_mut().enumerate() {
+            if now_ms == 1 + 800 * index as u64 {
+                table.handle_request(now, build_request(now_ms, ACQUIRE, "a"));
+            }
+            if now_ms == *end_ms {
+                table.release_lock(build_id(*owner));
+            }
+            if now_ms == aborted_at_ms {
+                table.handle_request(now, claim(LockAction::ClaimWrite));
+            } else if *is_claimed && now_ms % 100 == 0 {
+                table.handle_request(now, claim(LockAction::Renew));
+            }
+            for event in poll_table(table, now) {
+                let Some(granted) = event.strip_suffix(" Locked") else {
+                    assert_eq!(event, format!("{WRITER} Done"));
+                    *is_claimed = true;
+                    continue;
+                };
+                (*owner, *end_ms) = (granted.parse().unwrap(), now_ms + plan_durations_ms[index]);
+                renew_lock(table, now, *owner, Duration::MAX);
+                table.handle_request(now, build_request(now_ms + 1, ACQUIRE, "a"));
+            }
+        }
+        if partitions.iter().all(|(.., is_claimed)| *is_claimed) {
+            for (table, ..) in &partitions {
+                assert_eq!(table.check_write(&build_write(None, &["a"])), WriteVerdict::Proceed);
+            }
+            return Some(Duration::from_millis(now_ms - aborted_at_ms));
+        }
+    }
+    None
+}
+
+#[test]
+fn admit_write_whose_partitions_all_have_locks() {
+    let short_plans = [3, 25, 200].map(|it| std::array::from_fn(|index| it + index as u64));
+    // The owner of a plan of 60 s is paused, so its lock times out.
+    let long_plans = [[3500, 3000, 2500, 2000, 1500, 1000], [4400; 6], [60_000; 6]];
+    for plan_durations_ms in short_plans.into_iter().chain(long_plans) {
+        let longest_plan = Duration::from_millis(plan_durations_ms.into_iter().max().unwrap());
+        for aborted_at_ms in (5000..15_000).step_by(700) {
+            let wait = measure_wait_for_claims(plan_durations_ms, aborted_at_ms);
+            assert!(
+                wait.is_some_and(|wait| wait <= longest_plan.min(MAX_LOCK_TIMEOUT)),
+                "{plan_durations_ms:?}, aborted_at_ms={aborted_at_ms}, wait={wait:?}"
+            );
+        }
+    }
+}
