@@ -56,18 +56,61 @@ impl Collection {
     }
 }
 
-/// Lists the holds that `command` may add, at or below the timestamps that they get.
+/// Lists the holds that `command` may add, at or below the timestamps that they get. Nothing else keeps
+/// a since below them, so the matches have no wildcard.
 fn list_new_holds(command: &Command) -> Vec<(CollectionId, Timestamp)> {
     match command {
-        Command::Mutate(
-            _,
-            Mutation::AcquireHolds { sinces, .. } | Mutation::AcquireSkippableHolds { sinces, .. },
-        ) => sinces.to_vec(),
+        Command::Mutate(_, mutation) => list_acquired_holds(mutation),
+        Command::MutateEach(members) => members
+            .iter()
+            .flat_map(|(_, mutation)| mutation)
+            .flat_map(list_acquired_holds)
+            .collect(),
         Command::Import(page) => {
             let sets = page.moved.iter().flat_map(|moved| &moved.holds);
             sets.flat_map(|set| set.sinces.iter().copied()).collect()
         }
-        _ => Vec::new(),
+        Command::Transaction(_)
+        | Command::ForceVote { .. }
+        | Command::Decide { .. }
+        | Command::Settle(_)
+        | Command::ReleaseLeases { .. }
+        | Command::AdvanceSinces
+        | Command::ApplyCatalog { .. }
+        | Command::Freeze { .. }
+        | Command::Barrier
+        | Command::AdmitDowngrade(_)
+        | Command::AdvanceSincesBelow(_)
+        | Command::BeginTerm { .. }
+        | Command::FenceCatalog { .. }
+        | Command::FailMove { .. }
+        | Command::RefuseVote { .. }
+        | Command::BeginCheckedTerm { .. }
+        | Command::UpdateLosses(_)
+        | Command::AdvanceListedSinces(_) => Vec::new(),
+    }
+}
+
+fn list_acquired_holds(mutation: &Mutation) -> Vec<(CollectionId, Timestamp)> {
+    match mutation {
+        Mutation::AcquireHolds { sinces, .. } | Mutation::AcquireSkippableHolds { sinces, .. } => {
+            sinces.to_vec()
+        }
+        Mutation::OpenWriters(_)
+        | Mutation::Append(_)
+        | Mutation::DowngradeHolds { .. }
+        | Mutation::ReleaseHolds { .. }
+        | Mutation::SetMetadata { .. }
+        | Mutation::Stage { .. }
+        | Mutation::DropStage { .. }
+        | Mutation::DowngradeHoldsUnlogged { .. }
+        | Mutation::RestoreMetadata { .. }
+        | Mutation::DeferDeletions { .. }
+        | Mutation::StageUpdates { .. }
+        | Mutation::CancelAttempt { .. }
+        | Mutation::DeclareLags { .. }
+        | Mutation::AdvanceHolds { .. }
+        | Mutation::AdvanceSources(_) => Vec::new(),
     }
 }
 
