@@ -198,6 +198,11 @@ impl Lease {
 }
 
 impl ReadHold {
+    /// Returns its number within its lease, which is `hold` in [`Client::list_holds`](crate::Client::list_holds).
+    pub fn id(&self) -> u64 {
+        self.0.id
+    }
+
     /// Returns the timestamp at which `collection` is held, with every downgrade applied.
     pub fn get_since(&self, collection: &Collection) -> Option<Timestamp> {
         self.0.state.lock().holds.get(&collection.id()).map(|hold| hold.since)
