@@ -683,8 +683,8 @@ async fn refuse_view_while_its_unwritten_source_has_got_offsets() {
     wait_until(async || read_view().await.is_ok_and(|values| values == ["v"])).await;
 }
 
-#[tokio::test]
-async fn free_space_beside_join_that_was_created_over_storage_quota() {
+/// Retracts all but one of a join's 40 input rows, and waits for the view once `pause_row_count` remain.
+async fn free_space_beside_join(pause_row_count: Option<usize>) {
     let mut fixture = Fixture::start().await;
     fixture.start_cluster();
     let values = Vec::from_iter((0..40).map(|index| format!("{index:02}").repeat(10_000)));
@@ -702,13 +702,30 @@ async fn free_space_beside_join_that_was_created_over_storage_quota() {
 
     // The output has 64 MB.
     let view = fixture.create_view("t/view", "join", &["t/table", "t/table"]).await;
+    // The view can be computed as soon as it fits its allowance, and retained history counts against the quota.
+    fixture.fleet.client.set_retention(&view, Duration::from_secs(1)).await.unwrap();
     fixture.assert_refused(&view).await;
-    for value in &values[1..] {
-        fixture.commit_rows(&build_rows(value, -1)).await;
+    let has_row_count = async |row_count| {
+        fixture.read_values(&view, ReadTime::Latest).await.is_ok_and(|it| it.len() == row_count)
+    };
+    for row_count in (1..values.len()).rev() {
+        fixture.commit_rows(&build_rows(&values[row_count], -1)).await;
+        if pause_row_count == Some(row_count) {
+            wait_until(async || has_row_count(row_count * row_count).await).await;
+        }
     }
     wait_until(async || !is_over_quota().await).await;
-    let read_view = async || fixture.read_values(&view, ReadTime::Latest).await;
-    wait_until(async || read_view().await.is_ok_and(|values| values.len() == 1)).await;
+    wait_until(async || has_row_count(1).await).await;
+}
+
+#[tokio::test]
+async fn free_space_beside_join_that_was_created_over_storage_quota() {
+    free_space_beside_join(None).await;
+}
+
+#[tokio::test]
+async fn free_space_beside_join_that_is_computed_within_its_allowance() {
+    free_space_beside_join(Some(3)).await;
 }
 
 #[tokio::test]
