@@ -162,7 +162,7 @@ struct Injector {
 
 /// Injects faults for the fault phase. Returns once all have ended.
 pub async fn run_faults(simulation: Simulation) {
-    if simulation.scenario.profile == Profile::Burst {
+    if matches!(simulation.scenario.profile, Profile::Burst | Profile::Failover) {
         return;
     }
     let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
@@ -192,6 +192,11 @@ pub fn kill_node(simulation: &Simulation, id: NodeId) {
     if simulation.draw_bool(0.7) {
         injector.report_disconnect(id);
     }
+}
+
+/// Tells the other nodes that their connections to `id` have closed.
+pub fn report_disconnect(simulation: &Simulation, id: NodeId) {
+    Injector { simulation: simulation.clone(), state: Rc::default() }.report_disconnect(id);
 }
 
 impl Injector {

@@ -38,7 +38,7 @@ use crate::history::History;
 pub use crate::scenario::{Profile, Scenario, Selection};
 pub use crate::simulation::IS_REPLAYABLE;
 use crate::simulation::{Simulation, create_runtime};
-pub use crate::workload::BurstReport;
+pub use crate::workload::{BurstReport, FailoverReport, PhaseReport};
 use crate::world::World;
 
 /// The time after the fault phase by which everything must work again.
@@ -58,6 +58,8 @@ pub struct Summary {
     pub longest_commit_wait: Duration,
     /// The measurements of `Profile::Burst`.
     pub burst: Option<BurstReport>,
+    /// The measurements of `Profile::Failover`.
+    pub failover: Option<FailoverReport>,
     /// How often each kind of event occurred.
     pub counts: BTreeMap<&'static str, u64>,
     /// The evidence that the history checker had.
@@ -103,7 +105,7 @@ async fn run_recovery(simulation: Simulation) {
 
 /// Returns a summary with only the profile's own measurements.
 async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
-    let mut burst = None;
+    let (mut burst, mut failover) = (None, None);
     let workload = async {
         match simulation.scenario.profile {
             Profile::Store | Profile::SingleFault => {
@@ -114,6 +116,9 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
             }
             Profile::Recovery => workload::run_recovery_workload(simulation, history).await,
             Profile::Burst => burst = Some(workload::run_burst_workload(simulation, history).await),
+            Profile::Failover => {
+                failover = Some(workload::run_failover_workload(simulation, history).await)
+            }
             Profile::Replica => {
                 simulation.spawn_detached(counter::run_placement(simulation.clone()))
             }
@@ -126,7 +131,7 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
         simulation.sleep(CONVERGENCE_POLL_INTERVAL).await;
         simulation.world().start_registered_nodes();
     }
-    Summary { longest_commit_wait, burst, ..Summary::default() }
+    Summary { longest_commit_wait, burst, failover, ..Summary::default() }
 }
 
 async fn run_simulation(

@@ -29,6 +29,9 @@ struct Options {
     /// From 12 on, they have a grid and hubs.
     #[arg(long, value_parser = clap::value_parser!(u32).range(3..=64))]
     node_count: Option<u32>,
+    /// Replaces the drawn round trip between zones.
+    #[arg(long)]
+    zone_round_trip_ms: Option<u64>,
     /// The number of threads.
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
@@ -60,6 +63,9 @@ impl Totals {
         self.passed_count += 1;
         if let Some(report) = &summary.burst {
             println!("seed {seed}: {report}\nmisses: {:#?}", report.list_misses());
+        }
+        if let Some(report) = &summary.failover {
+            println!("seed {seed}: {report}");
         }
         self.longest_commit_wait =
             self.longest_commit_wait.max((summary.longest_commit_wait, seed));
@@ -98,6 +104,9 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
             run_modified_seed(seed, options.selection, |scenario| {
                 if !matches!(scenario.profile, Profile::Recovery | Profile::Burst) {
                     scenario.node_count = options.node_count.unwrap_or(scenario.node_count);
+                }
+                if let Some(millis) = options.zone_round_trip_ms {
+                    scenario.zone_round_trip = Duration::from_millis(millis);
                 }
             })
         };

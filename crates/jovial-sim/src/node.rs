@@ -292,10 +292,18 @@ impl Node {
 
     /// Ends the process. A sync in progress may or may not have reached the disk.
     pub fn crash(&mut self, environment: &mut Environment) {
+        if self.process.is_some() {
+            let is_refusing_dials = environment.random.random_bool(0.7);
+            self.end_process(environment, is_refusing_dials);
+        }
+    }
+
+    /// Unless `is_refusing_dials`, a client learns of it only at its next send, and a peer gets no
+    /// answer to a dial.
+    pub fn end_process(&mut self, environment: &mut Environment, is_refusing_dials: bool) {
         let Some(process) = self.process.take() else { return };
         tracing::info!(time = ?environment.now, node = %self.id, "crashing a node");
-        // Otherwise a client learns of it only at its next send, and a peer gets no answer to a dial.
-        self.is_refusing_dials = environment.random.random_bool(0.7);
+        self.is_refusing_dials = is_refusing_dials;
         if self.is_refusing_dials {
             environment
                 .reset_connections(ConnectionFilter { node: Some(self.id), ..Default::default() });

@@ -26,6 +26,9 @@ pub enum Profile {
     LostNode,
     /// Three nodes that are limited by their CPU, no faults, and a burst of load. No seed selects it.
     Burst,
+    /// Steady load, while the busiest node has the fault `crash`, `pause` or `slow-node` and then
+    /// returns. No seed selects it.
+    Failover,
 }
 
 /// The uppers to which writers advance a source.
@@ -123,9 +126,9 @@ impl Scenario {
     }
 
     /// Replaces the drawn limits with those of production.
-    fn configure_burst(self) -> Self {
+    fn use_production_limits(self, cpu_cost_factor: u32) -> Self {
         Self {
-            cpu_cost_factor: 40,
+            cpu_cost_factor,
             has_clock_drift: false,
             late_request_probability: 0.0,
             zone_round_trip: Duration::ZERO,
@@ -156,6 +159,7 @@ impl Scenario {
             Profile::SingleFault => Fault::OF_ONE_NODE,
             Profile::Recovery => Fault::OF_TIMING,
             Profile::LostNode | Profile::Burst => &[Fault::StepClock, Fault::ResetClients],
+            Profile::Failover => &[Fault::Crash, Fault::Pause, Fault::SlowNode],
             Profile::Store | Profile::Replica => Fault::ALL,
         };
         let mut faults: Vec<Fault> =
@@ -166,7 +170,7 @@ impl Scenario {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
             Profile::Recovery => (6, &[1000], &[20, 60]),
             Profile::LostNode => (12, &[2000], &[100, 300]),
-            Profile::Burst => (50, &[2000], &[300]),
+            Profile::Burst | Profile::Failover => (50, &[2000], &[300]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
@@ -186,7 +190,7 @@ impl Scenario {
                 random,
                 match profile {
                     Profile::Replica => &[3, 4, 5, 6],
-                    Profile::Recovery | Profile::Burst => &[3],
+                    Profile::Recovery | Profile::Burst | Profile::Failover => &[3],
                     Profile::LostNode => &[6, 7, 8, 10],
                     _ => &[3, 3, 3, 3, 4, 5, 6, 7],
                 },
@@ -231,7 +235,10 @@ impl Scenario {
             has_busy_gateways: profile == Profile::Store && resources.random_bool(0.4),
         };
         if profile == Profile::Burst {
-            return scenario.configure_burst();
+            return scenario.use_production_limits(40);
+        }
+        if profile == Profile::Failover {
+            return scenario.use_production_limits(2);
         }
         if !matches!(scenario.faults[..], [Fault::SlowNetwork | Fault::LowBandwidth]) {
             return scenario;

@@ -5,6 +5,7 @@ mod actor;
 mod backups;
 mod bulk;
 mod burst;
+mod failover;
 mod holds;
 mod keyed;
 mod late_release;
@@ -35,6 +36,7 @@ use jovial_proto::Role;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 pub use self::burst::{BurstReport, run_burst_workload};
+pub use self::failover::{FailoverReport, PhaseReport, run_failover_workload};
 use self::holds::HoldSet;
 pub use self::lost_node::run_lost_node_workload;
 use self::process::{Fleet, Process};
