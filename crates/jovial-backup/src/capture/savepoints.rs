@@ -3,6 +3,9 @@
 //! A change of a savepoint rewrites the catalog entry of each of its collections. So there is one for
 //! each range of ids, and a segment refreshes at most one. They only delay compaction: the planner
 //! detects any history that is gone, so a failure here costs no correctness.
+//!
+//! The collections of a savepoint are fixed. So a range alternates between two names, and its old
+//! savepoint is dropped only once the new one exists.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,9 +23,10 @@ const ADVANCE_INTERVAL: Duration = Duration::from_secs(30);
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds how long the next segment waits for one mutation.
 const MUTATION_TIMEOUT: Duration = Duration::from_secs(1);
+const NAME_SUFFIXES: [char; 2] = ['a', 'b'];
 
 pub(super) struct Savepoints {
-    /// The index of a range of ids completes a name.
+    /// The index of a range of ids and one of `NAME_SUFFIXES` complete a name.
     prefix: String,
     ttl: Duration,
     slots: BTreeMap<u32, Slot>,
@@ -30,7 +34,9 @@ pub(super) struct Savepoints {
 
 #[derive(Default)]
 struct Slot {
-    /// `None` if they are unknown.
+    /// That of the latest savepoint that is known to have been created.
+    suffix_index: usize,
+    /// `None` if they are unknown, or if a savepoint may have the other name.
     collections: Option<Vec<CollectionId>>,
     refreshed_at: Option<Instant>,
 }
@@ -38,13 +44,20 @@ struct Slot {
 impl Savepoints {
     /// Adopts the savepoints that an earlier process has left.
     pub async fn list(client: &Client, prefix: String, ttl: Duration) -> Result<Self> {
-        let savepoints = client.list_savepoints(&prefix).await?.into_iter();
-        let slots = savepoints.filter_map(|savepoint| {
-            let collections = Some(savepoint.collections.iter().map(|it| it.id()).collect());
-            let index = savepoint.name.strip_prefix(&prefix)?.parse().ok()?;
-            Some((index, Slot { collections, refreshed_at: None }))
-        });
-        Ok(Self { slots: slots.collect(), prefix, ttl })
+        let mut savepoints = client.list_savepoints(&prefix).await?;
+        savepoints.sort_by_key(|savepoint| savepoint.since);
+        let parse_name = |name: &str| {
+            let digits = name.strip_prefix(&prefix)?.strip_suffix(NAME_SUFFIXES)?;
+            Some((digits.parse().ok()?, NAME_SUFFIXES.iter().position(|it| name.ends_with(*it))?))
+        };
+        let mut slots = BTreeMap::new();
+        for savepoint in savepoints {
+            let Some((index, suffix_index)) = parse_name(&savepoint.name) else { continue };
+            let ids = savepoint.collections.iter().map(|it| it.id());
+            let collections = (!slots.contains_key(&index)).then(|| ids.collect());
+            slots.insert(index, Slot { suffix_index, collections, refreshed_at: None });
+        }
+        Ok(Self { slots, prefix, ttl })
     }
 
     /// Moves the savepoint that has waited longest, if it is due, to the durable `state`.
@@ -67,24 +80,24 @@ impl Savepoints {
         };
         let due = expected.into_iter().filter_map(find_refresh_time).min();
         let Some((_, index, is_unchanged, collections)) = due else { return };
-        let (client, name) =
-            (client.with_timeout(MUTATION_TIMEOUT), format!("{}{index}", self.prefix));
-        let result = self.write_savepoint(&client, &name, &collections, is_unchanged, state).await;
+        let client = client.with_timeout(MUTATION_TIMEOUT);
+        let result = self.write_savepoint(&client, index, &collections, is_unchanged, state).await;
         if let Err(error) = &result {
-            tracing::warn!(%error, name, "cannot refresh a savepoint, so a long restart may leave an interval uncovered");
+            tracing::warn!(%error, index, "cannot refresh a savepoint, and will try again");
         } else if collections.is_empty() {
             self.slots.remove(&index);
             return;
         }
-        let collections = result.ok().map(|()| collections);
-        self.slots.insert(index, Slot { collections, refreshed_at: Some(Instant::now()) });
+        let slot = self.slots.entry(index).or_default();
+        (slot.collections, slot.refreshed_at) =
+            (result.ok().map(|()| collections), Some(Instant::now()));
     }
 
     /// The client's calls would wait for every source to pass the timestamp, so it sends the mutations.
     async fn write_savepoint(
-        &self,
+        &mut self,
         client: &Client,
-        name: &str,
+        index: u32,
         ids: &[CollectionId],
         is_unchanged: bool,
         state: &State,
@@ -94,9 +107,12 @@ impl Savepoints {
         let uppers = ids.iter().filter_map(|id| state.source_uppers.get(id).copied());
         let since =
             uppers.filter(|upper| *upper > oldest).fold(state.upper, Timestamp::min).previous();
-        let (name, collections, ttl) = (name.to_owned(), ids.to_vec(), self.ttl);
+        let (slot, collections, ttl) =
+            (self.slots.entry(index).or_default(), ids.to_vec(), self.ttl);
+        let [old_name, name] = [slot.suffix_index, 1 - slot.suffix_index]
+            .map(|it| format!("{}{index}{}", self.prefix, NAME_SUFFIXES[it]));
         if is_unchanged {
-            let (name, collections) = (name.clone(), collections.clone());
+            let (name, collections) = (old_name.clone(), collections.clone());
             let mutation =
                 CatalogMutation::AdvanceSavepoint { name, collections, since, ttl: Some(ttl) };
             match client.change_catalog(mutation).await {
@@ -105,14 +121,28 @@ impl Savepoints {
                 result => return result.map(drop),
             }
         }
-        match client.drop_savepoint(&name).await {
-            Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-            _ if ids.is_empty() => return Ok(()),
-            _ => {}
+        drop_if_present(client, &name).await?;
+        if !ids.is_empty() {
+            let history_versions =
+                ids.iter().map(|id| state.collections[id].history_version).collect();
+            // It fails if one of `ids` has been dropped since `state`.
+            let mutation = CatalogMutation::CreateSavepoint {
+                name,
+                collections,
+                history_versions,
+                since,
+                ttl,
+            };
+            client.change_catalog(mutation).await?;
+            slot.suffix_index = 1 - slot.suffix_index;
         }
-        let history_versions = ids.iter().map(|id| state.collections[id].history_version).collect();
-        let mutation =
-            CatalogMutation::CreateSavepoint { name, collections, history_versions, since, ttl };
-        client.change_catalog(mutation).await.map(drop)
+        drop_if_present(client, &old_name).await
+    }
+}
+
+async fn drop_if_present(client: &Client, name: &str) -> Result<()> {
+    match client.drop_savepoint(name).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+        result => result,
     }
 }

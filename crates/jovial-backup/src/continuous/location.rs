@@ -174,6 +174,15 @@ impl BackupLocation {
         manifest.with_context(|| format!("{self}/{path} is damaged"))
     }
 
+    pub(super) async fn has_base(&self, index: u64) -> Result<bool> {
+        let path = get_manifest_path(BASES, index);
+        match self.store.head(&path).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(self.describe_failure("read", &path, &error).into()),
+        }
+    }
+
     /// Reads the segments above `after` and through `last`, in order.
     pub(super) fn read_segments(
         &self,

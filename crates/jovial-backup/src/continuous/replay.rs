@@ -50,6 +50,8 @@ struct Chain {
     parts: Vec<(usize, Part)>,
     /// The position and the timestamp of each collection's latest snapshot.
     snapshots: BTreeMap<CollectionId, (usize, Timestamp)>,
+    /// The `source_uppers` before the last segment. Empty if the chain is only a base.
+    previous_uppers: BTreeMap<CollectionId, Timestamp>,
 }
 
 impl ContinuousBackup {
@@ -107,7 +109,8 @@ impl ContinuousBackup {
             *(if start <= timestamp { &mut low } else { &mut high }) = middle;
         }
         let base = location.read_manifest(BASES, self.bases[low]).await?;
-        let mut chain = Chain { state: base.state, parts: Vec::new(), snapshots: BTreeMap::new() };
+        let (parts, snapshots, previous_uppers) = Default::default();
+        let mut chain = Chain { state: base.state, parts, snapshots, previous_uppers };
         let mut segments = pin!(location.read_segments(self.bases[low], self.last_index));
         let (mut parts, mut snapshots) = (base.parts, base.snapshots);
         for position in 0.. {
@@ -117,6 +120,9 @@ impl ContinuousBackup {
                 break;
             }
             let segment = segments.try_next().await?.context("the last segment has changed")?;
+            if timestamp < segment.state.upper {
+                chain.previous_uppers = chain.state.source_uppers.clone();
+            }
             chain.state.apply_difference(segment.state)?;
             (parts, snapshots) = (segment.parts, segment.snapshots);
         }
@@ -155,13 +161,19 @@ impl ContinuousBackup {
 
     async fn replay_chain(
         &self,
-        Chain { state, mut parts, snapshots }: Chain,
+        Chain { state, mut parts, snapshots, previous_uppers }: Chain,
         timestamp: Timestamp,
         scope: Scope<'_>,
         directory: &Path,
     ) -> Result<Backup> {
-        let get_snapshot_timestamp = |id| snapshots.get(&id).map_or(Timestamp::MIN, |it| it.1);
-        let mut selection = Selection::new(&state, get_snapshot_timestamp, timestamp, scope);
+        // The state has only the gaps above the hold of its segment, which is below the source's
+        // previous upper. A restore in a later gap returns to that time, and not to the gap's end.
+        let get_source_since = |id| {
+            let uppers = [&previous_uppers, &state.source_uppers].map(|it| it.get(&id).copied());
+            let upper = uppers.into_iter().min().flatten().unwrap_or_default().min(state.start);
+            snapshots.get(&id).map_or(Timestamp::MIN, |it| it.1).max(upper.previous())
+        };
+        let mut selection = Selection::new(&state, get_source_since, timestamp, scope);
         let tenant = scope.get_tenant();
         let is_selected =
             |name: &String| tenant.is_none_or(|it| it == name || name == SYSTEM_TENANT);

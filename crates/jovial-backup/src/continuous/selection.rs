@@ -57,11 +57,11 @@ pub(super) struct Selection<'a> {
     definitions: RowsBuilder,
 }
 
-/// `snapshot_timestamp` is that of the snapshot which the chunks of the collection `id` start with.
+/// If the collection `id` is a source, its chunks and its gaps are known from `since` on.
 fn create_record(
     state: &State,
     id: CollectionId,
-    snapshot_timestamp: Timestamp,
+    since: Timestamp,
     timestamp: Timestamp,
 ) -> CollectionRecord {
     let collection = &state.collections[&id];
@@ -74,8 +74,6 @@ fn create_record(
     if collection.kind == CollectionKind::Source {
         let upper = state.source_uppers.get(&id).filter(|_| collection.has_rows);
         let upper = upper.copied().unwrap_or_default();
-        // The state has only the gaps above the hold of its segment.
-        let since = snapshot_timestamp.max(state.start.min(upper).previous());
         let (is_ahead, gaps) = (collection.is_ahead, &collection.gaps);
         SourceFrontiers { since, upper, is_ahead, gaps }.set_bounds(&mut record, timestamp);
     }
@@ -85,7 +83,7 @@ fn create_record(
 impl<'a> Selection<'a> {
     pub fn new(
         state: &'a State,
-        snapshot_timestamps: impl Fn(CollectionId) -> Timestamp,
+        get_source_since: impl Fn(CollectionId) -> Timestamp,
         timestamp: Timestamp,
         scope: Scope<'_>,
     ) -> Self {
@@ -96,7 +94,7 @@ impl<'a> Selection<'a> {
         // If a drop and a create of one name overlap on two partitions, the higher id supersedes.
         let ids = BTreeMap::from_iter(selected.map(|(id, collection)| (&collection.name, *id)));
         let records = Vec::from_iter(
-            ids.values().map(|id| create_record(state, *id, snapshot_timestamps(*id), timestamp)),
+            ids.values().map(|id| create_record(state, *id, get_source_since(*id), timestamp)),
         );
         let indexes = BTreeMap::<_, usize>::from_iter(ids.into_values().zip(0..));
         let progress_tables = indexes.iter().filter(|(_, index)| {

@@ -104,10 +104,17 @@ pub async fn run_continuous_backup(
         let open = || client.open_lease(LeaseOptions::new(OwnerKind::Client, "continuous backup"));
         let open = shutdown.run_until_cancelled(retry_transient("open a lease", open));
         let Some(lease) = open.await.transpose()? else { return Ok(()) };
-        let (attempt_count, base_bytes) = Default::default();
+        let (attempt_count, latest_base, base_bytes) = Default::default();
         let progress_at = Cell::new(Instant::now());
-        let writer =
-            Writer { lease: &lease, location, options, attempt_count, base_bytes, progress_at };
+        let writer = Writer {
+            lease: &lease,
+            location,
+            options,
+            attempt_count,
+            latest_base,
+            base_bytes,
+            progress_at,
+        };
         let stop = async {
             shutdown.cancelled().await;
             tokio::time::sleep(STOP_TIMEOUT).await;
@@ -137,6 +144,8 @@ struct Writer<'a> {
     location: &'a BackupLocation,
     options: &'a ContinuousOptions,
     attempt_count: Cell<u64>,
+    /// The index of the latest complete base.
+    latest_base: Cell<u64>,
     /// The size of the latest base, or `None` while one is being written.
     base_bytes: Cell<Option<u64>>,
     /// When the latest segment, or a part of the next one, became durable.
@@ -238,6 +247,7 @@ impl Writer<'_> {
             });
         };
         let base = location.read_manifest(BASES, base_index).await?;
+        self.latest_base.set(base_index);
         self.base_bytes.set(Some(base.count_part_bytes()));
         let (base_upper, mut state, mut segment_bytes) = (base.state.upper, base.state, 0);
         ensure!(
@@ -282,7 +292,21 @@ impl Writer<'_> {
         Ok(manifest.count_part_bytes())
     }
 
+    /// Fails if the location was emptied or unmounted, since no later segment could be restored.
+    async fn check_latest_base(&self) -> Result<()> {
+        let (location, index) = (self.location, self.latest_base.get());
+        // A newer base may have replaced it during the request.
+        if location.has_base(index).await? || self.latest_base.get() != index {
+            return Ok(());
+        }
+        let message = format!("{location} has lost the backup's latest base: index={index}");
+        Err(Error::new(ErrorKind::NotFound, message).into())
+    }
+
     async fn write_segment(&self, capture: &Capture, position: &mut Position) -> Result<()> {
+        if !position.state.is_empty() {
+            self.check_latest_base().await?;
+        }
         let plan = capture.plan_segment(&position.state).await.map_err(StoreError)?;
         if position.state.is_empty() {
             let write = self.write_manifest(BASES, &plan, plan.state.clone(), &self.progress_at);
@@ -330,10 +354,11 @@ impl Writer<'_> {
                 let plan = held.plan_base(self.lease).await.map_err(StoreError)?;
                 let progress_at = Cell::new(Instant::now());
                 let write = self.write_manifest(BASES, &plan, plan.state.clone(), &progress_at);
-                anyhow::Ok((write.await?, plan.state.upper))
+                anyhow::Ok((write.await?, plan.state.index, plan.state.upper))
             };
             match write.await {
-                Ok((byte_count, upper)) => {
+                Ok((byte_count, index, upper)) => {
+                    self.latest_base.set(index);
                     if let Some(retention) = self.options.retention {
                         self.delete_before(upper - retention).await?;
                     }

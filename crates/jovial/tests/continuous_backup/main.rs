@@ -236,6 +236,41 @@ async fn cover_an_outage_that_outlasts_the_lease_and_the_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keep_a_savepoint_while_its_replacement_fails() {
+    let cluster = TestCluster::start(1);
+    let lease = open_lease(&cluster).await;
+    let location = BackupLocation::create(&cluster.directory().join("backup")).await.unwrap();
+    let (options, shutdown) = (ContinuousOptions::default(), CancellationToken::new());
+    let list_sinces = || {
+        Vec::from_iter(
+            cluster.run(&["savepoint", "list"]).iter().map(|it| it["since"].as_u64().unwrap()),
+        )
+    };
+    // The backup refreshes a savepoint just after it has reported an upper.
+    let run_backup_until = async |is_done: &mut dyn FnMut() -> bool| {
+        let report_upper =
+            |_| Ok(if is_done() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
+        let backup =
+            run_continuous_backup(lease.client(), &location, &options, &shutdown, report_upper);
+        tokio::time::timeout(TIMEOUT, backup).await.unwrap().unwrap();
+    };
+    cluster.run(&["collection", "create", "t/a"]);
+    run_backup_until(&mut || !list_sinces().is_empty()).await;
+
+    cluster.run(&["collection", "create", "t/dropped"]);
+    let (created_at, mut is_dropped) = (cluster.commit_row("t/dropped", "row", ""), false);
+    run_backup_until(&mut || {
+        if !std::mem::replace(&mut is_dropped, true) {
+            cluster.run(&["collection", "drop", "t/dropped"]);
+        }
+        let sinces = list_sinces();
+        assert!(!sinces.is_empty(), "no savepoint holds t/a");
+        matches!(sinces[..], [since] if since > created_at)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuse_interval_that_was_compacted_while_backup_was_down() {
     let cluster = TestCluster::start(1);
     let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
@@ -605,6 +640,35 @@ async fn restore_the_future_gaps_of_a_source_and_keep_stopped_views_stopped() {
     cluster.run_with_input(&["read", "copy/events", "--at", &past], "").expect_error("compacted");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn omit_the_append_that_skipped_the_restored_timestamp() {
+    let cluster = TestCluster::start(1);
+    let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
+    let client = lease.client();
+    let spec = CollectionSpec::source("t/events").with_retention(Duration::from_secs(3600));
+    let writer =
+        lease.open_writer(&client.create_collections(&[spec]).await.unwrap()[0]).await.unwrap();
+    let append_at_present = async |key: &str| {
+        let (mut append, timestamp) =
+            (writer.begin_append(), client.get_timestamp().await.unwrap());
+        append.write(timestamp, key.as_bytes(), b"", 1);
+        append.set_readable_from(timestamp);
+        append.compare_and_append(writer.upper(), timestamp.next()).await.unwrap();
+        timestamp
+    };
+    let backup = start_backup(&cluster, &location);
+    let good = append_at_present("good").await;
+    wait_for_coverage(&backup, (good + Duration::from_secs(2)).0);
+    // One segment has both the restored timestamp and the append.
+    drop(backup);
+    let bad = append_at_present("bad").await;
+    wait_for_coverage(&start_backup(&cluster, &location), bad.0);
+    restore_tenant(&cluster, &location, bad.previous().0, "copy").expect_success();
+
+    let copy = client.resolve_collection("copy/events").await.unwrap();
+    assert_eq!(client.describe_collection(&copy).await.unwrap().upper, good.next());
+}
+
 #[test]
 fn back_up_a_tenant_over_its_quota_only_with_the_credential_of_an_operator() {
     let cluster = TestCluster::start_with(1, |options| options.is_tls_enabled = true);
@@ -661,4 +725,16 @@ fn stop_one_of_two_writers() {
     wait_for_coverage(&backup, timestamp);
     restore_tenant(&cluster, &location, timestamp, "copy").expect_success();
     assert_eq!(cluster.read_keys("copy/a"), ["key"]);
+}
+
+#[test]
+fn stop_once_the_location_has_lost_its_base() {
+    let cluster = TestCluster::start(1);
+    let location = get_path(&cluster, "backup");
+    let mut backup = start_backup(&cluster, &location);
+    std::fs::remove_dir_all(Path::new(&location).join("bases")).unwrap();
+    assert!(!backup.wait_for_exit().success());
+    let error =
+        std::iter::repeat_with(|| backup.read_line()).find(|line| line["upper"] == Value::Null);
+    assert_eq!(error.unwrap()["error"], "not_found");
 }
