@@ -173,6 +173,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             is_exact: false,
         }),
         mutate(Mutation::SetMetadata { collection, expected_version: 0, metadata: "m".into() }),
+        mutate(Mutation::ShareWriter { source: collection, generation: 1 }),
         mutate(Mutation::Stage { collection, stage: 1, rows: create_rows() }),
         mutate(Mutation::StageUpdates {
             collection,

@@ -58,6 +58,7 @@ pub struct WriteHandle {
     source: Collection,
     generation: u64,
     is_derived: bool,
+    revision: Option<u64>,
     state: Mutex<WriterState>,
 }
 
@@ -118,6 +119,23 @@ impl Lease {
         self.supersede_writers(sources, None).await
     }
 
+    /// Returns another handle of `generation`, which fences nobody. Fails with `Conflict` unless that
+    /// is the current generation of `source`, and is [shared](WriteHandle::share).
+    pub async fn join_writer(&self, source: &Collection, generation: u64) -> Result<WriteHandle> {
+        self.client().check_kind(source, CollectionKind::Source).await?;
+        source.mark_observed();
+        let upper = self.share_generation(source, generation).await?;
+        Ok(WriteHandle::new(self, source, generation, upper))
+    }
+
+    /// Returns the upper of `source`.
+    async fn share_generation(&self, source: &Collection, generation: u64) -> Result<Timestamp> {
+        let mutation = Mutation::ShareWriter { source: source.id(), generation };
+        let outcome = self.mutate_collection(source, mutation, self.client().get_deadline()).await;
+        let writers = extract_response!(outcome?, Outcome::Writers(writers) => writers)?;
+        Ok(writers.first().map_or(Timestamp::MIN, |(_, upper)| *upper))
+    }
+
     async fn supersede_writers(
         &self,
         sources: &[Collection],
@@ -161,13 +179,7 @@ impl Lease {
                 Error::new(ErrorKind::Indeterminate, message)
             })?;
         let build_handle =
-            |(source, (generation, upper)): (&Collection, (u64, Timestamp))| WriteHandle {
-                lease: self.clone(),
-                source: source.clone(),
-                generation,
-                is_derived: false,
-                state: Mutex::new(WriterState { upper, ..WriterState::default() }),
-            };
+            |(source, (generation, upper))| WriteHandle::new(self, source, generation, upper);
         Ok(sources.iter().zip(writers).map(build_handle).collect())
     }
 }
@@ -214,6 +226,30 @@ impl Client {
 }
 
 impl WriteHandle {
+    fn new(lease: &Lease, source: &Collection, generation: u64, upper: Timestamp) -> Self {
+        let state = Mutex::new(WriterState { upper, ..WriterState::default() });
+        let (lease, source) = (lease.clone(), source.clone());
+        Self { lease, source, generation, is_derived: false, revision: None, state }
+    }
+
+    /// Lets other leases [join](Lease::join_writer) this generation, until a handle is opened again.
+    /// Fails with `Conflict` if one has been.
+    ///
+    /// It is for replicas that compute the same updates for each timestamp. An append then succeeds
+    /// if the upper is anywhere in `expected_upper..new_upper`, and skips its updates below the
+    /// upper. One that is staged or leaves a gap still needs `expected_upper` itself.
+    pub async fn share(&self) -> Result<()> {
+        self.record_upper(self.lease.share_generation(&self.source, self.generation).await?);
+        Ok(())
+    }
+
+    /// Has each append set the `revision` in the source's description, atomically.
+    /// A view records in this way which of its definitions its contents follow.
+    #[must_use]
+    pub fn with_revision(self, revision: u64) -> Self {
+        Self { revision: Some(revision), ..self }
+    }
+
     /// Returns the source.
     pub fn source(&self) -> &Collection {
         &self.source
@@ -304,6 +340,7 @@ impl WriteHandle {
             collection: self.source.id(),
             generation: self.generation,
             is_derived: self.is_derived,
+            revision: self.revision,
             ..append
         };
         let (upper, result) = match self

@@ -61,11 +61,14 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
 
 /// Returns `false` for holds and for cleanups, which reads and backups need.
 fn changes_collections(mutation: &Mutation) -> bool {
-    use Mutation::{AdvanceSources, Append, OpenWriters, RestoreMetadata, SetMetadata};
+    use Mutation::{
+        AdvanceSources, Append, OpenWriters, RestoreMetadata, SetMetadata, ShareWriter,
+    };
     mutation.adds_rows()
         || matches!(
             mutation,
             OpenWriters(_)
+                | ShareWriter { .. }
                 | Append(_)
                 | AdvanceSources(_)
                 | SetMetadata { .. }

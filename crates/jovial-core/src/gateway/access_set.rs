@@ -135,6 +135,7 @@ impl<'a> AccessSet<'a> {
                 Mutation::OpenWriters(sources) => {
                     sources.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))
                 }
+                Mutation::ShareWriter { source, .. } => touch(*source, Access::Write, 0),
                 Mutation::AdvanceSources(advances) => {
                     advances.iter().try_for_each(|it| touch(it.source, Access::Write, 0))
                 }

@@ -16,12 +16,14 @@ use super::tenants::TenantIndex;
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
 pub(super) const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
+/// Has the numbers of replicas.
+const CLUSTERS_TABLE: &str = "clusters";
 /// Has the ages by which sessions expire idempotency keys.
 const IDEMPOTENCY_TABLE: &str = "idempotency";
 /// Followed by the name of a compute cluster.
 pub(super) const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
 /// Also followed by the name of a compute cluster. Workers record the states of their views there.
-const REPLICAS_TABLE_PREFIX: &str = "replicas.";
+pub(super) const REPLICAS_TABLE_PREFIX: &str = "replicas.";
 
 type Verdict = Result<(), Rejection>;
 
@@ -74,7 +76,8 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
         _ if access == Access::Read => true,
         Role::Session => {
             !is_system
-                || ([VIEWS_TABLE, IDEMPOTENCY_TABLE].contains(&name) && access != Access::Alter)
+                || ([VIEWS_TABLE, CLUSTERS_TABLE, IDEMPOTENCY_TABLE].contains(&name)
+                    && access != Access::Alter)
         }
         // It completes the creation of a view that a crash interrupted.
         Role::Controller { .. } if access == Access::Publish => {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::{CollectionId, GroupId, Rows, TenantId};
 
-use super::authorization::{ASSIGNMENTS_TABLE_PREFIX, SYSTEM_TENANT};
+use super::authorization::{ASSIGNMENTS_TABLE_PREFIX, REPLICAS_TABLE_PREFIX, SYSTEM_TENANT};
 use crate::catalog::{CatalogView, strip_tenant};
 use crate::partition::KEY_TABLE_SUFFIX;
 
@@ -42,8 +42,9 @@ pub(super) fn find_exemption(catalog: &CatalogView, request: &DataRequest) -> Op
     let (table, rows) = get_table_write(request)?;
     let table = catalog.get_collection(table)?;
     if let Some((SYSTEM_TENANT, name)) = table.name.split_once('/') {
-        // Assignments are retracted while a cluster has no worker, and number at most one per view.
+        // Assignments and reports are retracted with their worker, and number one per replica.
         let is_bounded = name.starts_with(ASSIGNMENTS_TABLE_PREFIX)
+            || name.starts_with(REPLICAS_TABLE_PREFIX)
             || rows.iter().map(|row| i128::from(row.diff)).sum::<i128>() <= 0;
         return is_bounded.then_some(Exemption::SystemTable);
     }

@@ -29,7 +29,8 @@ pub struct Collection {
     pub last_write: Timestamp,
     /// Whether the storage engine has yet to be told of a since at or above `last_write`.
     pub has_unconsolidated_updates: bool,
-    /// The generation of the write handle, and the lease that opened it.
+    /// The generation of the write handle, and the lease that opened it or, if it is shared, that
+    /// appended last.
     pub writer: Option<(u64, LeaseId)>,
     /// The ranges `start..end` that were not computed or were lost, in order of start.
     pub gaps: Vec<(Timestamp, Timestamp)>,
@@ -68,6 +69,10 @@ pub struct Collection {
     pub is_first_history: bool,
     /// From the catalog. Savepoints act as one hold at this timestamp.
     pub savepoint_since: Option<Timestamp>,
+    /// Any lease may append under the generation of `writer`.
+    pub is_writer_shared: bool,
+    /// The last that an append has set.
+    pub revision: u64,
 }
 
 /// A move of a collection to `destination`.
@@ -110,6 +115,8 @@ impl Collection {
             unversioned_since: Timestamp::MIN,
             is_first_history: false,
             savepoint_since: None,
+            is_writer_shared: false,
+            revision: 0,
         }
     }
 
@@ -123,6 +130,10 @@ impl Collection {
 
     pub fn generation(&self) -> u64 {
         self.writer.map_or(0, |(generation, _)| generation)
+    }
+
+    pub(super) fn accepts_writer(&self, generation: u64, lease: LeaseId) -> bool {
+        self.writer.is_some_and(|it| it.0 == generation && (self.is_writer_shared || it.1 == lease))
     }
 
     pub(super) fn get_metadata_version(&self) -> MetadataVersion {

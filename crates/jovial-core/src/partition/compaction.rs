@@ -110,6 +110,7 @@ fn list_acquired_holds(mutation: &Mutation) -> Vec<(CollectionId, Timestamp)> {
         | Mutation::CancelAttempt { .. }
         | Mutation::DeclareLags { .. }
         | Mutation::AdvanceHolds { .. }
+        | Mutation::ShareWriter { .. }
         | Mutation::AdvanceSources(_) => Vec::new(),
     }
 }

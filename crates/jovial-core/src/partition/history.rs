@@ -182,6 +182,7 @@ impl Collection {
                 self.add_gap(upper.max(Timestamp::TIMELINE_START), end);
                 // A lost entry may have superseded the write handle. No lease has the id 0.
                 self.writer = self.writer.map(|(generation, _)| (generation, LeaseId(0)));
+                self.is_writer_shared = false;
             }
         }
     }

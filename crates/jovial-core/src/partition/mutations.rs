@@ -105,6 +105,9 @@ impl Partition {
         let rules = self.rules;
         match mutation {
             Mutation::OpenWriters(sources) => return self.open_writers(lease, sequence, sources),
+            Mutation::ShareWriter { source, generation } => {
+                return self.share_writer(lease, *source, *generation);
+            }
             Mutation::CancelAttempt { sequence } => return self.cancel_attempt(id, *sequence),
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
                 let protection =
@@ -236,10 +239,30 @@ impl Partition {
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
             state.writer = Some((state.get_next_generation(), lease));
-            state.writer_sequence = sequence;
+            (state.writer_sequence, state.is_writer_shared) = (sequence, false);
             (state.generation(), state.source_upper)
         };
         Ok(Outcome::Writers(sources.iter().map(open_writer).collect()))
+    }
+
+    fn share_writer(
+        &mut self,
+        lease: LeaseId,
+        source: CollectionId,
+        generation: u64,
+    ) -> Result<Outcome, Refusal> {
+        let state = self.get_writable(source, CollectionKind::Source)?;
+        if !state.accepts_writer(generation, lease) {
+            let message = format!(
+                "source {source} has another writer: generation={generation}, current_generation={}",
+                state.generation()
+            );
+            return Err(refuse(ErrorKind::Conflict, message));
+        }
+        let state = self.get_checked_mut(source);
+        // The sequence number means nothing for another lease.
+        (state.writer_sequence, state.is_writer_shared) = (0, true);
+        Ok(Outcome::Writers(vec![(generation, state.source_upper)]))
     }
 
     fn append_updates(
@@ -250,7 +273,7 @@ impl Partition {
     ) -> Result<(), Refusal> {
         let source = append.collection;
         let state = self.get_writable(source, CollectionKind::Source)?;
-        if state.writer != Some((append.generation, lease)) {
+        if !state.accepts_writer(append.generation, lease) {
             let message = format!(
                 "the write handle of source {source} is superseded: handle_generation={}, current_generation={}",
                 append.generation,
@@ -258,8 +281,13 @@ impl Partition {
             );
             return Err(refuse(ErrorKind::Fenced, message));
         }
-        if state.source_upper != append.expected_upper {
-            return Err(Refusal::UpperMismatch { current_upper: state.source_upper });
+        let current_upper = state.source_upper;
+        let can_skip = state.is_writer_shared
+            && (append.expected_upper..append.new_upper).contains(&current_upper)
+            && append.staged_updates.is_empty()
+            && append.readable_from.is_none();
+        if current_upper != append.expected_upper && !can_skip {
+            return Err(Refusal::UpperMismatch { current_upper });
         }
         for (timestamp, staged) in &append.staged_updates {
             self.stages.check_complete(lease, source, *staged)?;
@@ -271,8 +299,10 @@ impl Partition {
         if let Some(gap_end) = gap_end.filter(|_| is_current) {
             self.check_gap(source, state, gap_end)?;
         }
-        for (timestamp, rows) in append.updates.iter().filter(|(_, rows)| !rows.is_empty()) {
-            self.write_rows(source, *timestamp, rows, effects);
+        for (timestamp, rows) in &append.updates {
+            if !rows.is_empty() && (!can_skip || *timestamp >= current_upper) {
+                self.write_rows(source, *timestamp, rows, effects);
+            }
         }
         for (timestamp, staged) in &append.staged_updates {
             self.commit_stage(StageId { lease, stage: staged.stage }, source, *timestamp, effects);
@@ -280,6 +310,8 @@ impl Partition {
         let (stamp, confirmed, rules) = (self.closed, self.confirmed, self.rules);
         let state = self.get_checked_mut(source);
         state.is_derived = append.is_derived;
+        state.writer = Some((append.generation, lease));
+        state.revision = append.revision.unwrap_or(state.revision);
         if is_current {
             state.unconfirmed_append = (stamp, state.get_confirmed_upper(confirmed));
         }

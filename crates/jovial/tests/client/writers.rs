@@ -200,3 +200,41 @@ async fn give_each_of_many_writers_its_own_result() {
     };
     futures::future::join_all(sources.chunks(3).map(run_writer)).await;
 }
+
+#[tokio::test]
+async fn apply_each_update_once_under_shared_generation_until_it_is_superseded() {
+    let fixture = Fixture::start().await;
+    let source = &create_source(&fixture).await;
+    let options = LeaseOptions::new(OwnerKind::Client, "replica");
+    let other_lease = fixture.client.open_lease(options).await.unwrap();
+    let first = fixture.lease.open_writer(source).await.unwrap().with_revision(7);
+    let generation = first.generation();
+    assert_error_kind(other_lease.join_writer(source, generation).await, ErrorKind::Conflict);
+    first.share().await.unwrap();
+    let second = other_lease.join_writer(source, generation).await.unwrap();
+    let append = async |writer: &jovial_client::WriteHandle, range: std::ops::Range<u64>| {
+        let updates = range.clone().map(|it| (Timestamp(it), build_rows(&it.to_string())));
+        let (expected_upper, new_upper) = (Timestamp(range.start), Timestamp(range.end));
+        writer.compare_and_append(expected_upper, new_upper, updates.collect()).await
+    };
+    append(&first, 0..2).await.unwrap();
+    fixture.move_collection(source).await;
+    append(&second, 0..3).await.unwrap();
+    let mismatch = Err(AppendError::UpperMismatch { current_upper: Timestamp(3) });
+    assert_eq!(append(&first, 2..3).await, mismatch);
+    assert_eq!(append(&first, 4..5).await, mismatch);
+    let snapshot = fixture.client.read(&[ReadTarget::all(source)], ReadTime::Freshest).await;
+    assert_eq!(Vec::from_iter(snapshot.unwrap().rows(0).map(|row| row.diff)), [1, 1, 1]);
+    let description = fixture.client.describe_collection(source).await.unwrap();
+    assert_eq!(
+        (description.writer, description.revision),
+        (Some((generation, other_lease.id())), 7)
+    );
+
+    let exclusive = fixture.lease.open_writer(source).await.unwrap();
+    for writer in [&first, &second] {
+        assert_error_kind(append(writer, 3..4).await.map_err(Error::from), ErrorKind::Fenced);
+    }
+    assert_error_kind(first.share().await, ErrorKind::Conflict);
+    assert_eq!(append(&exclusive, 2..4).await, mismatch);
+}

@@ -221,9 +221,7 @@ async fn log_rows_of_resent_append_once() {
         expected_upper: upper,
         new_upper: upper.next(),
         updates: vec![(upper, rows)],
-        staged_updates: Vec::new(),
-        readable_from: None,
-        is_derived: false,
+        ..Append::default()
     });
     for _ in 0..2 {
         assert_eq!(send_mutation(2, append.clone()).await, Outcome::Done);

@@ -87,6 +87,7 @@ impl<'a> CollectionMask<'a> {
                     .for_each(|it| it.source = self.mask_id(Access::Write, it.source));
             }
             Mutation::Append(Append { collection, .. })
+            | Mutation::ShareWriter { source: collection, .. }
             | Mutation::Stage { collection, .. }
             | Mutation::StageUpdates { collection, .. }
             | Mutation::SetMetadata { collection, .. }
