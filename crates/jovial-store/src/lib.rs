@@ -6,14 +6,15 @@
 //! | `control` | The control plane, its peer links and heartbeat connections |
 //! | `data` | The data plane and its peer links |
 //! | `client` | Decoding and authorizing client requests |
+//! | `link` | Decoding the data plane's messages from other nodes |
 //! | `log` | The write-ahead log of both planes |
-//! | `reply` | Writing responses, when a batch has them for many clients |
+//! | `output` | Encoding and writing the data plane's messages and responses |
 //! | `frontier` | Frontier fan-out |
 //! | `read`, `scan` | Reads that may need the disk |
 //!
 //! The thread that produces a message writes it to the socket, so a commit wakes few threads. The
 //! `control` thread shares nothing with data traffic except the log. `data` also does the work of
-//! `client`, `reply` and `frontier` until it is busy, and with `client-threads = 0` always.
+//! `client`, `link`, `output` and `frontier` until it is busy, and with `client-threads = 0` always.
 
 mod admin;
 mod batching;
@@ -36,6 +37,7 @@ mod member;
 mod memory;
 mod node;
 mod offload;
+mod outputs;
 mod paced_stream;
 mod peers;
 mod plane;

@@ -15,6 +15,7 @@ use jovial_log::{Log, LogConfig, OpenedLog};
 use jovial_proto::control::{ClusterSecret, Topology};
 use jovial_storage::Engine;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
@@ -32,7 +33,6 @@ use crate::node::Node;
 use crate::offload::run_offloadable;
 use crate::plane::{PlaneDriver, PlaneMailboxes};
 use crate::reads::ReadPool;
-use crate::responder::{ClientHandle, flush_clients};
 use crate::snapshot::SnapshotSender;
 use crate::timestamp_marker::TimestampMarker;
 
@@ -53,8 +53,8 @@ pub struct Member {
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
     pub frontier_events: Mailbox<FrontierEvent>,
-    /// Connections whose queued responses the `reply` thread writes, if the node has one.
-    pub unflushed_clients: Option<Mailbox<Arc<ClientHandle>>>,
+    /// Reads the links of the data plane while its thread is busy.
+    pub link_runtime: Handle,
     pub topology: watch::Sender<Topology>,
     /// Why the node gives up its leaderships, apart from its disk's level.
     pub unfit_reason: Mutex<Option<String>>,
@@ -94,8 +94,10 @@ impl Member {
         control.set_admission_limits(limits);
         data.set_admission_limits(limits);
         let runtimes = &node.runtimes;
-        runtimes.control.spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
-        runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
+        runtimes
+            .control
+            .spawn(PlaneDriver::new(PlaneKind::Control, node, member.clone())?.run(control));
+        runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, node, member.clone())?.run(data));
 
         let frontier = FrontierDriver::new(node.counters.clone(), node.client_limits.clone());
         let (batching, has_many_subscribers) =
@@ -107,9 +109,6 @@ impl Member {
                 has_many_subscribers.load(Ordering::Relaxed) || batching.get_policy().should_offload
             },
         ));
-        if let Some(clients) = member.unflushed_clients.clone() {
-            member.spawn_thread("reply", move |_| flush_clients(&clients))?;
-        }
         let (report_failure, log_failure) = oneshot::channel();
         let counters = node.counters.clone();
         member.spawn_thread("log", move |member| {
@@ -162,7 +161,7 @@ impl Member {
             snapshots: Arc::new(snapshots),
             log_commands: Mailbox::default(),
             frontier_events: Mailbox::default(),
-            unflushed_clients: (!config.is_data_thread_shared()).then(Mailbox::default),
+            link_runtime: node.runtimes.link.clone(),
             topology,
             unfit_reason: Mutex::default(),
             identity: watch::Sender::new(identity.clone()),

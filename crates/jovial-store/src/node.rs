@@ -74,6 +74,7 @@ pub struct Runtimes {
     /// Writes to relays at their pace.
     pub relay_writer: Handle,
     pub frontier: Handle,
+    pub link: Handle,
     pub clients: Vec<Handle>,
     /// Spreads client connections over `clients`.
     pub next_client_index: AtomicUsize,
@@ -92,6 +93,7 @@ impl Runtimes {
             control: batching.start_runtime(PlaneKind::Control, "control")?,
             relay_writer: select_runtime("relay-writer")?,
             frontier: select_runtime("frontier")?,
+            link: select_runtime("link")?,
             clients: (0..config.client_threads.max(1))
                 .map(|_| select_runtime("client"))
                 .collect::<Result<_, _>>()?,

@@ -1,13 +1,64 @@
-//! Tasks that run on the data thread while it has time for them, and on another thread otherwise.
+//! Work that runs on the data thread while it has time for it, and on another thread otherwise.
 //!
 //! On the data thread, a client's request or a frame needs no wake-up. A task's sockets and timers
 //! stay registered where it opened them, so moving it costs only a spawn.
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
+
+use crate::mailbox::Mailbox;
+
+/// Passes batches of work to a thread of their own. While it is idle, the sender may do a batch itself
+/// without changing their order.
+pub struct BatchQueue<T> {
+    batches: Mailbox<T>,
+    unfinished_count: Arc<AtomicUsize>,
+}
+
+impl<T: Send + 'static> BatchQueue<T> {
+    /// Starts the thread, which runs until the process exits. `drain_batches` empties its argument, and
+    /// returns the time after which it must be called even without a batch.
+    pub fn start(
+        name: &str,
+        mut drain_batches: impl FnMut(&mut Vec<T>) -> Duration + Send + 'static,
+    ) -> io::Result<Self> {
+        let queue = Self { batches: Mailbox::default(), unfinished_count: Arc::default() };
+        let (submitted, unfinished_count) = (queue.batches.clone(), queue.unfinished_count.clone());
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            let (mut batches, mut timeout) = (Vec::new(), None);
+            loop {
+                submitted.block_until_nonempty(timeout);
+                submitted.take_all(&mut batches);
+                let batch_count = batches.len();
+                timeout = Some(drain_batches(&mut batches));
+                unfinished_count.fetch_sub(batch_count, Ordering::Release);
+            }
+        })?;
+        Ok(queue)
+    }
+
+    /// Returns whether the thread has finished every batch.
+    pub fn is_idle(&self) -> bool {
+        self.unfinished_count.load(Ordering::Acquire) == 0
+    }
+
+    pub fn push(&self, batch: T) {
+        self.unfinished_count.fetch_add(1, Ordering::Relaxed);
+        self.batches.push(batch);
+    }
+}
+
+/// Leaves `items` empty, with the capacity for as many.
+pub fn take_items<T>(items: &mut Vec<T>) -> Vec<T> {
+    std::mem::replace(items, Vec::with_capacity(items.len()))
+}
 
 /// Runs `task` on the current runtime, and on `helper` whenever it wakes while `should_offload`.
 pub async fn run_offloadable(
@@ -44,6 +95,43 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+
+    #[test]
+    fn count_a_batch_as_unfinished_until_the_thread_has_drained_it() {
+        let (permit_sender, permits) = std::sync::mpsc::channel();
+        let (item_sender, items) = std::sync::mpsc::channel();
+        let queue = BatchQueue::start("helper", move |batches: &mut Vec<u8>| {
+            for batch in batches.drain(..) {
+                permits.recv().unwrap();
+                item_sender.send(batch).unwrap();
+            }
+            Duration::MAX
+        })
+        .unwrap();
+        assert!(queue.is_idle());
+        (0..3).for_each(|batch| queue.push(batch));
+        for expected in 0..3 {
+            assert!(!queue.is_idle());
+            permit_sender.send(()).unwrap();
+            assert_eq!(items.recv(), Ok(expected));
+        }
+        while !queue.is_idle() {
+            std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn call_the_thread_without_a_batch_after_its_timeout() {
+        let (sender, batch_counts) = std::sync::mpsc::channel();
+        let queue = BatchQueue::start("helper", move |batches: &mut Vec<()>| {
+            let batch_count = batches.drain(..).count();
+            let _ = sender.send(batch_count);
+            if batch_count > 0 { Duration::from_millis(1) } else { Duration::MAX }
+        })
+        .unwrap();
+        queue.push(());
+        assert_eq!(batch_counts.iter().skip_while(|count| *count == 0).nth(1), Some(0));
+    }
 
     #[tokio::test]
     async fn move_a_waiting_task_to_the_helper_and_back() {

@@ -21,7 +21,8 @@ use jovial_types::{ErrorKind, NodeId};
 use rustc_hash::FxHashMap;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use crate::dialer::Dialer;
+use crate::member::Member;
+use crate::offload::run_offloadable;
 use crate::plane::{Event, PlaneMailboxes};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
@@ -92,16 +93,15 @@ impl Link {
 
 pub struct PeerLinks {
     plane: PlaneKind,
-    dialer: Arc<Dialer>,
-    mailboxes: PlaneMailboxes,
+    member: Arc<Member>,
     links: FxHashMap<NodeId, Link>,
     /// The peers with new messages, and the class of the most urgent one.
     unscheduled: Vec<(NodeId, WriteClass)>,
 }
 
 impl PeerLinks {
-    pub fn new(plane: PlaneKind, dialer: Arc<Dialer>, mailboxes: PlaneMailboxes) -> Self {
-        Self { plane, dialer, mailboxes, links: FxHashMap::default(), unscheduled: Vec::new() }
+    pub fn new(plane: PlaneKind, member: Arc<Member>) -> Self {
+        Self { plane, member, links: FxHashMap::default(), unscheduled: Vec::new() }
     }
 
     /// Queues `message` until the next [`Self::flush_link`].
@@ -164,7 +164,7 @@ impl PeerLinks {
                 return is_refused.then_some(Input::PeerDisconnected { node: peer });
             }
         }
-        let prefers_outgoing = self.dialer.node < peer;
+        let prefers_outgoing = self.member.dialer.node < peer;
         link.connections
             .sort_by_key(|it| (!it.is_silent, it.is_outgoing == prefers_outgoing, it.id));
         link.queued_bytes = 0;
@@ -190,7 +190,7 @@ impl PeerLinks {
         }
         let start_at = link.failed_at.map(|failed_at| failed_at + REDIAL_INTERVAL);
         let should_warn = !link.is_reported_down;
-        let (plane, dialer, mailboxes) = (self.plane, self.dialer.clone(), self.mailboxes.clone());
+        let (plane, member, dialer) = (self.plane, self.member.clone(), self.member.dialer.clone());
         let purpose = match self.plane {
             PlaneKind::Control => Purpose::ControlPeer { from: dialer.node, to: peer },
             PlaneKind::Data => Purpose::DataPeer { from: dialer.node, to: peer },
@@ -201,7 +201,7 @@ impl PeerLinks {
             }
             let report_failure = |is_refused| {
                 let change = LinkChange::DialFailed { is_refused };
-                mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
+                member.planes.get(plane).push(Event::Link(LinkEvent { peer, change }));
             };
             let mut dial = pin!(timeout(DIAL_TIMEOUT, dialer.dial(peer, purpose)));
             let connection = match timeout(SLOW_DIAL_DURATION, &mut dial).await {
@@ -219,14 +219,28 @@ impl PeerLinks {
                     connection
                 }
             };
-            serve_link(connection, plane, peer, true, mailboxes).await;
+            serve_link(connection, plane, peer, true, member).await;
         });
     }
 }
 
-/// Passes the messages of `peer` to the plane until the connection ends. Runs on the plane's
-/// thread, and reads all that has arrived, which the plane's credits bound.
+/// Passes the messages of `peer` to the plane until the connection ends. Reads all that has arrived,
+/// which the plane's credits bound. Runs on the plane's thread, and on `link` while the data thread is busy.
 pub async fn serve_link(
+    connection: Connection,
+    plane: PlaneKind,
+    peer: NodeId,
+    is_outgoing: bool,
+    member: Arc<Member>,
+) {
+    let (mailboxes, helper) = (member.planes.clone(), member.link_runtime.clone());
+    let task = serve_connection(connection, plane, peer, is_outgoing, mailboxes);
+    let should_offload =
+        move || plane == PlaneKind::Data && member.batching.get_policy().should_offload;
+    run_offloadable(task, helper, should_offload).await;
+}
+
+async fn serve_connection(
     connection: Connection,
     plane: PlaneKind,
     peer: NodeId,

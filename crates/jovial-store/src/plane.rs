@@ -1,7 +1,7 @@
 //! The loop around a plane: take a batch of events, poll, execute the outputs, flush the sockets.
 //!
 //! It is a task on the same thread as the plane's peer links, and writes to sockets itself, so a
-//! message from a peer is answered without waking another thread.
+//! message from a peer is answered without waking another thread. Only a busy data thread leaves that to others.
 
 use std::any::Any;
 use std::future::poll_fn;
@@ -10,29 +10,23 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
-use jovial_core::control::{ControlOutput, ControlPlane};
+use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
-use jovial_core::replica::LogCommand;
-use jovial_core::{Caller, ConnectionId, Input, Monotonic, Now, Output, Plane, PlaneKind};
-use jovial_link::{BatchPolicy, WriteClass};
+use jovial_core::{Caller, Input, Monotonic, Now, Output, Plane, PlaneKind};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
-use jovial_proto::{Rejection, Response};
 use jovial_storage::WritePressure;
-use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::frontier::FrontierEvent;
 use crate::io_poll::IoPoll;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
-use crate::peers::{LinkEvent, PeerLinks};
-use crate::reads::Reader;
+use crate::node::Node;
+use crate::outputs::OutputQueue;
+use crate::peers::LinkEvent;
 use crate::request_queue::RequestQueue;
 use crate::responder::Responder;
-use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
 use crate::write_pressure::describe_pressure;
-use crate::writes::SocketWrites;
 
 pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
@@ -123,30 +117,14 @@ impl PlaneMailboxes {
 pub struct PlaneDriver {
     kind: PlaneKind,
     member: Arc<Member>,
-    peers: PeerLinks,
-    /// The plane sees the driver's request ids, because a client may repeat its own.
-    responders: FxHashMap<u64, Responder>,
     last_request_id: u64,
-    writes: SocketWrites,
-    log_commands: Vec<LogCommand>,
-    frontier_events: Vec<FrontierEvent>,
-    storage: StorageQueue,
+    outputs: OutputQueue,
 }
 
 impl PlaneDriver {
-    pub fn new(kind: PlaneKind, member: Arc<Member>) -> std::io::Result<Self> {
-        let reply_thread = member.unflushed_clients.clone().filter(|_| kind == PlaneKind::Data);
-        Ok(Self {
-            storage: StorageQueue::start(member.clone())?,
-            kind,
-            peers: PeerLinks::new(kind, member.dialer.clone(), member.planes.clone()),
-            member,
-            responders: FxHashMap::default(),
-            last_request_id: 0,
-            writes: SocketWrites::new(reply_thread),
-            log_commands: Vec::new(),
-            frontier_events: Vec::new(),
-        })
+    pub fn new(kind: PlaneKind, node: &Node, member: Arc<Member>) -> std::io::Result<Self> {
+        let outputs = OutputQueue::start(kind, node, member.clone())?;
+        Ok(Self { kind, member, last_request_id: 0, outputs })
     }
 
     /// Runs `plane` until the process exits.
@@ -169,8 +147,7 @@ impl PlaneDriver {
             }
             let deadline = plane.poll(now, &mut outputs);
             plane.finish_batch(&self.member);
-            outputs.drain(..).for_each(|output| self.execute_output(now.monotonic, output));
-            let deadline = deadline.min(self.flush(now.monotonic, policy));
+            let deadline = deadline.min(self.outputs.execute(now.monotonic, policy, &mut outputs));
 
             if deadline <= now.monotonic {
                 self.member.batching.skip_pause(self.kind);
@@ -220,7 +197,7 @@ impl PlaneDriver {
                 }
             }
             Event::Link(event) => {
-                let hints = self.peers.handle_event(event);
+                let hints = self.outputs.handle_link_event(event);
                 return hints.for_each(|hint| plane.handle_input(now, hint, outputs));
             }
             Event::Inspect(inspect) => return inspect(plane),
@@ -228,81 +205,11 @@ impl PlaneDriver {
         plane.handle_input(now, input, outputs);
     }
 
+    /// The plane sees the driver's request ids, because a client may repeat its own.
     fn register_caller(&mut self, responder: Responder) -> Caller {
         self.last_request_id += 1;
         let connection = responder.client.requester.connection;
-        self.responders.insert(self.last_request_id, responder);
+        self.outputs.add_responder(self.last_request_id, responder);
         Caller::new(connection, self.last_request_id)
-    }
-
-    fn execute_output(&mut self, now: Monotonic, output: Output) {
-        let member = &self.member;
-        match output {
-            Output::Send { to, plane, message } if to == member.dialer.node => {
-                member.planes.send_input(plane, Input::Peer { from: to, message });
-            }
-            Output::Send { to, plane, message } => self.peers.send(to, plane, message),
-            Output::Reply { caller, result } => {
-                if let Some(responder) = self.responders.remove(&caller.request_id) {
-                    self.respond(now, responder, result);
-                }
-            }
-            Output::Started { caller } => {
-                if let Some(responder) = self.responders.get_mut(&caller.request_id) {
-                    responder.started_at = member.clock.to_instant(now);
-                }
-            }
-            Output::Read { caller, group, timestamp, query, permit } => {
-                if let Some(reader) = self.create_reader(caller) {
-                    let task = ReadTask { reader, group, timestamp, query, permit };
-                    self.storage.push(StorageTask::Read(Box::new(task)));
-                }
-            }
-            Output::Log(command) => self.log_commands.push(command),
-            Output::Storage { group, command } => {
-                self.storage.push(StorageTask::Command(group, command))
-            }
-            Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
-            Output::Control(ControlOutput::Catalog(delta)) => {
-                member.gate.apply_catalog_delta(&delta)
-            }
-            Output::Control(ControlOutput::Topology(topology)) => {
-                drop(member.topology.send_replace(topology))
-            }
-            Output::Control(ControlOutput::Secret(secret)) => member.set_secret(secret),
-        }
-    }
-
-    fn respond(
-        &mut self,
-        now: Monotonic,
-        responder: Responder,
-        mut result: Result<Response, Rejection>,
-    ) {
-        if let Ok(Response::Control(response)) = &mut result {
-            self.member.gate.prepare_response(&responder.client.requester, response);
-        }
-        let class = responder.get_write_class();
-        self.writes.add_client(now, responder.respond(result), class);
-    }
-
-    fn create_reader(&mut self, caller: Caller) -> Option<Reader> {
-        if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
-            return Some(Reader::Plane { caller, mailboxes: self.member.planes.clone() });
-        }
-        self.responders.remove(&caller.request_id).map(Reader::Client)
-    }
-
-    /// Starts with what other commits wait for. Returns the latest time for the next call.
-    fn flush(&mut self, now: Monotonic, policy: BatchPolicy) -> Monotonic {
-        self.member.log_commands.extend(self.log_commands.drain(..));
-        self.writes.write_peers(now, &mut self.peers);
-        self.member.frontier_events.extend(self.frontier_events.drain(..));
-        self.storage.flush(policy.should_offload, |client| {
-            self.writes.add_client(now, client, WriteClass::Batched)
-        });
-        self.writes.release_batch(now, policy.get_background_interval());
-        self.writes.write_peers(now, &mut self.peers);
-        self.writes.write_clients(policy.should_offload)
     }
 }

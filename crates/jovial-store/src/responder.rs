@@ -13,7 +13,6 @@ use jovial_types::ErrorKind;
 
 use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
-use crate::mailbox::Mailbox;
 
 /// While more than this is queued for a client, its requests are not read and its reads not run.
 pub const MAX_QUEUED_RESPONSE_BYTES: usize = 4 << 20;
@@ -54,18 +53,6 @@ impl ClientHandle {
                 &self.sender,
                 &ResponseFrame::new(frame.id, Err(Rejection::Failed(error))),
             );
-        }
-    }
-}
-
-/// Writes the queued responses of each client in `clients`, until the process exits.
-pub fn flush_clients(clients: &Mailbox<Arc<ClientHandle>>) -> ! {
-    let mut batch = Vec::new();
-    loop {
-        clients.block_until_nonempty(None);
-        clients.take_all(&mut batch);
-        for client in batch.drain(..) {
-            client.sender.flush();
         }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use jovial_core::Caller;
 use jovial_core::gateway::Permit;
@@ -16,8 +16,8 @@ use jovial_core::storage::StorageCommand;
 use jovial_proto::read::Query;
 use jovial_types::{GroupId, Timestamp};
 
-use crate::mailbox::Mailbox;
 use crate::member::Member;
+use crate::offload::{BatchQueue, take_items};
 use crate::reads::{self, Reader};
 use crate::responder::ClientHandle;
 
@@ -84,18 +84,19 @@ impl ReadTask {
 pub struct StorageQueue {
     member: Arc<Member>,
     batch: Vec<StorageTask>,
-    submitted: Mailbox<Vec<StorageTask>>,
-    /// The batches that the thread has been given and has not finished.
-    unfinished_count: Arc<AtomicUsize>,
+    submitted: BatchQueue<Vec<StorageTask>>,
 }
 
 impl StorageQueue {
     pub fn start(member: Arc<Member>) -> io::Result<Self> {
-        let (submitted, unfinished_count) = (Mailbox::default(), Arc::default());
-        let shared = (member.clone(), submitted.clone(), Arc::clone(&unfinished_count));
-        let thread = std::thread::Builder::new().name("apply".into());
-        thread.spawn(move || run_batches(&shared.0, &shared.1, &shared.2))?;
-        Ok(Self { member, batch: Vec::new(), submitted, unfinished_count })
+        let shared = member.clone();
+        let submitted = BatchQueue::start("apply", move |batches: &mut Vec<Vec<StorageTask>>| {
+            for client in batches.drain(..).flatten().filter_map(|task| task.run(&shared)) {
+                client.sender.flush();
+            }
+            Duration::MAX
+        })?;
+        Ok(Self { member, batch: Vec::new(), submitted })
     }
 
     /// Queues `task` until the next [`Self::flush`].
@@ -108,33 +109,12 @@ impl StorageQueue {
         if self.batch.is_empty() {
             return;
         }
-        let is_idle = self.unfinished_count.load(Ordering::Acquire) == 0;
         let max_count =
             if should_offload { MAX_BUSY_INLINE_TASK_COUNT } else { MAX_INLINE_TASK_COUNT };
-        if is_idle && self.batch.len() <= max_count {
+        if self.submitted.is_idle() && self.batch.len() <= max_count {
             let clients = self.batch.drain(..).filter_map(|task| task.run(&self.member));
             return clients.for_each(handle_client);
         }
-        self.unfinished_count.fetch_add(1, Ordering::Relaxed);
-        let next_batch = Vec::with_capacity(self.batch.len());
-        self.submitted.push(std::mem::replace(&mut self.batch, next_batch));
-    }
-}
-
-fn run_batches(
-    member: &Member,
-    submitted: &Mailbox<Vec<StorageTask>>,
-    unfinished_count: &AtomicUsize,
-) -> ! {
-    let mut batches = Vec::new();
-    loop {
-        submitted.block_until_nonempty(None);
-        submitted.take_all(&mut batches);
-        for batch in batches.drain(..) {
-            for client in batch.into_iter().filter_map(|task| task.run(member)) {
-                client.sender.flush();
-            }
-            unfinished_count.fetch_sub(1, Ordering::Release);
-        }
+        self.submitted.push(take_items(&mut self.batch));
     }
 }

@@ -8,15 +8,11 @@ use jovial_link::{LinkScheduler, WriteClass};
 use jovial_types::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::mailbox::Mailbox;
 use crate::peers::PeerLinks;
 use crate::responder::ClientHandle;
 
 /// A connection with this much queued gains nothing from waiting.
 const FULL_WRITE_BYTES: usize = 32 << 10;
-/// While the data thread is busy, responses to more clients than this are written by the `reply`
-/// thread, which costs one wake-up and frees the data plane of a system call per client.
-const MAX_DIRECT_FLUSHES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Link {
@@ -24,12 +20,12 @@ enum Link {
     Client(ConnectionId),
 }
 
+#[derive(Default)]
 pub struct SocketWrites {
     scheduler: LinkScheduler<Link>,
     /// The clients that have a pending write.
     clients: FxHashMap<ConnectionId, Arc<ClientHandle>>,
     due_clients: Vec<Arc<ClientHandle>>,
-    reply_thread: Option<Mailbox<Arc<ClientHandle>>>,
 }
 
 fn select_class(class: WriteClass, queued_bytes: usize) -> WriteClass {
@@ -37,11 +33,6 @@ fn select_class(class: WriteClass, queued_bytes: usize) -> WriteClass {
 }
 
 impl SocketWrites {
-    pub fn new(reply_thread: Option<Mailbox<Arc<ClientHandle>>>) -> Self {
-        let scheduler = LinkScheduler::default();
-        Self { scheduler, clients: FxHashMap::default(), due_clients: Vec::new(), reply_thread }
-    }
-
     /// Schedules the write of the responses that are queued for `client`.
     pub fn add_client(&mut self, now: Monotonic, client: Arc<ClientHandle>, class: WriteClass) {
         let (connection, queued_bytes) =
@@ -75,12 +66,8 @@ impl SocketWrites {
     }
 
     /// Writes the clients that `write_peers` has selected. Returns the latest time for its next call.
-    pub fn write_clients(&mut self, should_offload: bool) -> Monotonic {
-        let should_offload = should_offload && self.due_clients.len() > MAX_DIRECT_FLUSHES;
-        match self.reply_thread.as_ref().filter(|_| should_offload) {
-            Some(mailbox) => mailbox.extend(self.due_clients.drain(..)),
-            None => self.due_clients.drain(..).for_each(|client| _ = client.sender.flush()),
-        }
+    pub fn write_clients(&mut self) -> Monotonic {
+        self.due_clients.drain(..).for_each(|client| _ = client.sender.flush());
         self.scheduler.get_deadline().unwrap_or(Monotonic::MAX)
     }
 }

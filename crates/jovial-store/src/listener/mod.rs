@@ -122,12 +122,10 @@ async fn complete_handshake(
     let helper = client_runtime.clone();
     let serve = async move |connection: Connection| match (purpose, member) {
         (Purpose::ControlPeer { from, .. }, Some(member)) => {
-            peers::serve_link(connection, PlaneKind::Control, from, false, member.planes.clone())
-                .await;
+            peers::serve_link(connection, PlaneKind::Control, from, false, member).await;
         }
         (Purpose::DataPeer { from, .. }, Some(member)) => {
-            peers::serve_link(connection, PlaneKind::Data, from, false, member.planes.clone())
-                .await;
+            peers::serve_link(connection, PlaneKind::Data, from, false, member).await;
         }
         (Purpose::Snapshot { from, .. }, Some(member)) => {
             if let Err(error) =
