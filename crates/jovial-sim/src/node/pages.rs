@@ -16,11 +16,19 @@ pub fn check_pages(
     outputs: &[Output],
     invariants: &mut Invariants,
 ) {
+    let replaced_groups = engine.unsynced.iter().filter_map(|(group, _, event)| {
+        (!matches!(event, StorageEvent::CheckpointDurable { .. })).then_some(*group)
+    });
+    // A replica that needs a snapshot is mostly too far behind to get a read.
+    for group in replaced_groups.clone() {
+        assert!(
+            plane.replicas().get_followed_leader(group).is_none(),
+            "a follower may serve pages while its data is replaced: node={node}, group={group}"
+        );
+    }
     for output in outputs {
         let Output::Read { group, query, .. } = output else { continue };
-        let is_replaced = engine.unsynced.iter().any(|(other, _, event)| {
-            other == group && !matches!(event, StorageEvent::CheckpointDurable { .. })
-        });
+        let is_replaced = replaced_groups.clone().any(|other| other == *group);
         assert!(!is_replaced, "a page was read from replaced data: node={node}, group={group}");
         let status = plane.replicas().get_status(*group);
         let Some(status) = status.filter(|it| it.leader.is_some_and(|it| it != node)) else {

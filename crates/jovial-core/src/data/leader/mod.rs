@@ -18,6 +18,7 @@ use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::catalog_sync::CatalogSync;
+pub use self::closing::CLOSING_MARGIN;
 use self::closing::get_idle_tick_time;
 pub use self::descriptions::DescriptionQuery;
 use self::export_backlog::ExportBacklogs;

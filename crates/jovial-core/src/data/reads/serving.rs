@@ -9,7 +9,7 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 use super::step::ReplicaView;
 use super::waiting::WaitingRead;
 use super::{FUTURE_CHECK_INTERVAL, Promise, ReadContext, ReadMessage, Role};
-use crate::data::leader::IDLE_TICK_INTERVAL;
+use crate::data::leader::{CLOSING_MARGIN, IDLE_TICK_INTERVAL};
 use crate::data::outbox::Outgoing;
 use crate::data::{DataMessage, DataPlane, PartitionReplica};
 use crate::replica::Position;
@@ -143,7 +143,12 @@ impl DataPlane {
             Some(leader) => leader.proposals.get_revealed_closed(state, published),
             None => {
                 let applied = Position { term: *applied_term, index: *applied_index };
-                state.closed().max(reads.promises.get_closed(applied))
+                let (logged, promised) = (state.closed(), reads.promises.get_closed(applied));
+                debug_assert!(
+                    role != Role::Follower || promised <= logged + CLOSING_MARGIN,
+                    "the next leader may stamp below a promise: logged={logged}, promised={promised}"
+                );
+                logged.max(promised)
             }
         };
         let mut context = ReadContext {
