@@ -261,3 +261,9 @@ The p99 of 25 ms is missed. A transaction that spans tenants needs four and a ha
 whose own p99 is about 10 ms under this load, and latest reads of its tables wait for it. Without such transactions the
 p99 was 39 instead of 51; without scans, downgrades or conditional transactions it was 47 to 54 (one run each). What
 remains is fewer round trips and fewer syncs, not other waits.
+
+## Fourth attempt: batching by pressure, the grid and direct connections
+
+**Question for 12 machines.** On loopback, a quarter of the growth load on 0.58 of a core for each node has a p99 of 50 to 70 ms. There a packet costs
+a few microseconds, and nothing throttles the cores. On 2-core machines, do the packets or the store's own work bind, does the batch policy
+see the pressure, and how far are 3, 5 and 12 nodes from the skeleton on the same machines? One machine cannot show that.

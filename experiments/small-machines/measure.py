@@ -15,6 +15,7 @@ import argparse
 import collections
 import contextlib
 import json
+import math
 import os
 import socket
 import subprocess
@@ -83,6 +84,9 @@ class Run(contextlib.ExitStack):
         self.work_directory = Path(
             self.enter_context(tempfile.TemporaryDirectory(dir=options.data_dir))
         )
+        self.marker_directory = self.enter_context(
+            tempfile.TemporaryDirectory(dir="/dev/shm")
+        )
         self.addresses = [
             f"{host}:{STORE_PORT}" for host in options.hosts[: options.store_count]
         ]
@@ -101,7 +105,8 @@ class Run(contextlib.ExitStack):
         return self.start_process(
             "store", "store", f"--listen=0.0.0.0:{STORE_PORT}", f"--http=127.0.0.1:{HTTP_PORT}",
             f"--advertise={self.addresses[self.options.index]}", "--join=" + ",".join(self.addresses),
-            f"--data-dir={self.work_directory}/store", *self.variant.store_options,
+            f"--data-dir={self.work_directory}/store", f"--marker-dir={self.marker_directory}",
+            f"--zone=zone-{self.options.index % self.options.zone_count}", *self.variant.store_options,
         )  # fmt: skip
 
     def start_clients(self, start_time):
@@ -140,7 +145,13 @@ def describe_report(report):
         "false_expirations",
         "violations",
     )
-    return " ".join([*latencies, *(f"{key}={report[key]:.0f}" for key in keys)])
+    seconds = (
+        f"{entry['table_writes_per_sec'] // 1000}k:{entry['p99_ms'] or math.inf:.0f}"
+        for entry in report["timeline"]
+    )
+    return " ".join(
+        [*latencies, *(f"{key}={report[key]:.0f}" for key in keys), "\n   ", *seconds]
+    )
 
 
 def measure_variant(run, barrier, probe):
@@ -181,6 +192,7 @@ def main():
     )
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True)
     parser.add_argument("--store-count", type=int, default=3)
+    parser.add_argument("--zone-count", type=int, default=1)
     parser.add_argument("--data-dir", type=Path, required=True)
     parser.add_argument(
         "--output-dir", type=Path, required=True, help="for each run's log and report"
