@@ -10,6 +10,7 @@ compaction for long. The design is that of `experiments/unreleased-features`, on
 | Collections that live for less than a segment | A catalog watch holds each new one at once | Deferring deletions in every round never lets the store delete anything |
 | Surviving a crash | Savepoints with a time to live, beside the lease's holds | Holds alone last 20 s, which is less than a reboot |
 | How many savepoints | One for each 1,024 ids, and one refresh for each segment | An advance rewrites the catalog entry of each collection. One savepoint would put 15,000 entries into the change feed at once, which resets it at 16,384 |
+| A recovery that loses a creation | The interval is uncovered from the last segment, for every collection that the recovery names | At first it began at the collection's creation. The partition repeats a lost creation after the recovery, so a restore in between omitted the table |
 | Replacing a savepoint | Create under a second name, then drop | At first it dropped and then created. A table dropped in between failed the create, which left 1,024 collections without a savepoint for 5 s. Two of three runs with faults and about a drop a second met that |
 | Bounding the hold | A run that starts more than `--max-hold` behind holds only that much, and a stalled run starts again | A timer within the run does nothing against a supervisor that restarts it on a full location |
 | Bounding a restore | Bases, written beside the segments from holds of their own | A base in place of a segment stops the upper for as long as the copy takes |

@@ -804,3 +804,51 @@ fn compare_a_table_in_a_repeated_restore_after_a_recovery_has_lost_its_rows() {
     let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
     assert!(message.contains("its rows"), "{message}");
 }
+
+#[test]
+fn refuse_a_continuous_restore_of_a_collection_whose_creation_was_lost() {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    wait_until_groups_have_started(&cluster);
+    let (partition, voters) = find_partition(&cluster);
+    let location = cluster.directory().join("backup").display().to_string();
+    let back_up_through = |cluster: &TestCluster, timestamp: u64| {
+        let backup = cluster.spawn(&["backup", &location, "--continuous"]);
+        while backup.read_line()["upper"].as_u64().unwrap() <= timestamp {}
+    };
+    back_up_through(&cluster, 0);
+    // Each is the only collection of its tenant, so no other one makes the interval uncovered.
+    let mut tenants = (0..).map(|index| format!("tenant{index}"));
+    let mut create_in_partition = |cluster: &TestCluster, kind: &str| {
+        let is_in_partition = |name: &String| {
+            cluster.run(&["collection", "create", name, "--kind", kind, "--retention", "1h"]);
+            cluster.run(&["collection", "show", name])[0]["partition"] == partition.0
+        };
+        tenants.by_ref().map(|it| format!("{it}/data")).take(200).find(is_in_partition).unwrap()
+    };
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster.nodes[voters[0]].kill();
+    let saved = create_in_partition(&cluster, "table");
+    let saved_at = cluster.commit_row(&saved, "saved", "");
+    back_up_through(&cluster, saved_at);
+    let unsaved = create_in_partition(&cluster, "table");
+    let source = create_in_partition(&cluster, "source");
+    let lost_at = cluster.commit_row(&unsaved, "lost", "");
+    voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    restart_node(&mut cluster, voters[0]);
+    wipe_nodes(&mut cluster, &voters[1..]);
+    recover_quorum(&cluster);
+    cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
+    back_up_through(&cluster, cluster.commit_row(&saved, "later", ""));
+
+    let verify = |name: &str, timestamp: u64| {
+        let (tenant, timestamp) = (name.split_once('/').unwrap().0, timestamp.to_string());
+        let arguments =
+            ["restore", &location, "--verify-only", "--tenant", tenant, "--at", &timestamp];
+        cluster.run_with_input(&arguments, "")
+    };
+    assert_eq!(verify(&saved, saved_at).expect_success()[0]["row_count"], 1);
+    for name in [saved, unsaved, source] {
+        verify(&name, lost_at).expect_error("compacted");
+    }
+}

@@ -308,6 +308,12 @@ impl Planner<'_> {
             is_ahead: is_source && it.upper > it.closed.next(),
             ..CollectionState::clone(&previous)
         };
+        // A recovery that has lost the creation repeats it later, so `created_at` is no bound here.
+        if it.lost_until > start {
+            let cause = format!("{} may have lost changes in a forced recovery", state.name);
+            let (tenant, end) = (Some(state.get_tenant().into()), it.lost_until);
+            self.add_uncovered(Uncovered { tenant, start, end, cause });
+        }
         if state != *previous {
             self.state.collections.insert(id, Arc::new(state));
         }

@@ -339,8 +339,10 @@ impl Partition {
             let loss_end = self.get_loss_end(&self.collections[&id]);
             let state = self.collections.get_mut(&id).expect("a refused collection exists");
             // From here on, only the floor shows the loss. A lost creation was repeated after its end.
+            // Any other source has the floor from the recovery, and keeps its history version.
+            let is_floor_missing = Timestamp(state.version_floor) <= state.created_at;
             if self.rules >= Rules::Version4
-                && state.kind == CollectionKind::Table
+                && (state.kind == CollectionKind::Table || is_floor_missing)
                 && !state.is_hidden()
             {
                 state.version_floor = loss_end.max(state.created_at.next()).0;
