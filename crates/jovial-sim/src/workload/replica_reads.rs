@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::{RemoteHandle, join_all, try_join_all};
 use jovial_check::history::KeyRange;
 use jovial_client::{Collection, CollectionKind, ReadTarget, ReadTime, Result};
@@ -18,12 +19,14 @@ use super::reads::Contents;
 use super::writes::Writer;
 use crate::network::{MessageClass, MessageStall};
 use crate::scenario::Profile;
+use crate::world::Trigger;
 
 const SEQUENCE_COUNT: usize = 3;
 const READ_INTERVAL: Duration = Duration::from_millis(25);
 const READ_TIMEOUT: Duration = Duration::from_millis(300);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(20);
 const STALL_INTERVAL: Duration = Duration::from_millis(500);
+const DROP_STALL: Duration = Duration::from_millis(400);
 
 /// Reads through the handle that the process has cached, which may be that of a dropped collection.
 async fn read_collection(process: &Process, observer: &Process) -> Result<()> {
@@ -86,14 +89,41 @@ async fn run_commits(process: &Process) {
     }
 }
 
+fn stall_entries(process: &Process, node: NodeId, until: Duration) {
+    let class = MessageClass::DataReplication;
+    let stall = MessageStall { class, from: None, to: Some(node), until };
+    process.simulation.world().environment.network.message_stalls.push(stall);
+}
+
 async fn delay_entries(process: &Process, node: NodeId) {
     let simulation = &process.simulation;
     loop {
         simulation.sleep_about(STALL_INTERVAL).await;
         let until = simulation.now() + simulation.draw_delay(simulation.choose_millis(&[30, 100]));
-        let class = MessageClass::DataReplication;
-        let stall = MessageStall { class, from: None, to: Some(node), until };
-        simulation.world().environment.network.message_stalls.push(stall);
+        stall_entries(process, node, until);
+    }
+}
+
+/// Reads the freshest contents of every collection while the replicas of `node` miss a drop.
+async fn read_across_drops(process: &Process, node: NodeId) {
+    let (simulation, names) = (&process.simulation, process.list_names(None));
+    loop {
+        let resolve = async |name: &&str| process.client.resolve_collection(name).await;
+        let collections = join_all(names.iter().map(resolve)).await;
+        let (sender, dropped) = oneshot::channel();
+        simulation.world().environment.triggers.push((Trigger::Drop, sender));
+        let _ = dropped.await;
+        let until = simulation.now() + DROP_STALL;
+        stall_entries(process, node, until);
+        let read_repeatedly = async |collection: &Collection| {
+            while simulation.now() < until {
+                let read = process.read_snapshot(from_ref(collection), ReadTime::Freshest);
+                let _ = tokio::time::timeout(READ_TIMEOUT, Box::pin(read)).await;
+                simulation.sleep_about(READ_INTERVAL).await;
+            }
+        };
+        join_all(collections.iter().flatten().map(read_repeatedly)).await;
+        simulation.record_coverage("reads of replicas that miss a drop");
     }
 }
 
@@ -109,7 +139,12 @@ pub fn spawn_reader(fleet: &Rc<Fleet>, writer: &Rc<Process>) -> Vec<RemoteHandle
         let reader = &fleet.start_process_at("reader", Role::Session, Some(node)).await;
         let reads = join_all((0..SEQUENCE_COUNT).map(|_| run_reads(reader, writer)));
         let listens = join_all((0..SEQUENCE_COUNT).map(|_| listener::run_listener(reader)));
-        futures::join!(reads, listens, delay_entries(reader, node));
+        futures::join!(
+            reads,
+            listens,
+            delay_entries(reader, node),
+            read_across_drops(reader, node)
+        );
     });
     vec![read, writer.spawn_for_fault_phase(run_commits)]
 }

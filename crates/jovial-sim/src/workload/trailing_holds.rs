@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use jovial_check::history::{Call, Reply};
 use jovial_client::{Collection, FrontierWatch, LeaseState, Result, Timestamp};
-use jovial_proto::CollectionTimes;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use super::holds::HoldSet;
@@ -109,10 +108,12 @@ impl Owner<'_> {
     async fn check_stored_holds(&self) -> Result<()> {
         let (process, held) = (self.process, self.holds.list_sinces());
         let sets = process.client.list_holds(&[]).await?;
-        let own_sets = sets.iter().filter(|set| set.lease == self.holds.get_lease_id());
-        // The lease may still have the set of a cancelled first acquire, so the lowest hold counts.
-        let lowest = CollectionTimes::from_iter(own_sets.flat_map(|set| set.sinces.to_vec()));
-        for (id, stored) in lowest.iter() {
+        // The lease may still have the set of a cancelled first acquire too.
+        let hold = self.holds.get_handle().expect("it has a hold");
+        let own_sets = sets
+            .iter()
+            .filter(|set| (set.lease, set.hold) == (self.holds.get_lease_id(), hold.id()));
+        for (id, stored) in own_sets.flat_map(|set| set.sinces.iter()) {
             if let Some((collection, since)) = held.iter().find(|(it, _)| it.id() == *id) {
                 assert!(
                     stored <= since,
