@@ -25,6 +25,8 @@ const WARM_UP_PERIOD: Duration = Duration::from_secs(1);
 pub struct FailureDetector {
     min_timeout: Duration,
     max_timeout: Duration,
+    /// The timeout divided by `peak_delay`.
+    factor: u32,
     /// The longest delay, decayed until `updated_at`.
     peak_delay: Duration,
     updated_at: Duration,
@@ -39,11 +41,17 @@ impl FailureDetector {
         Self {
             min_timeout,
             max_timeout,
+            factor: 2,
             peak_delay: Duration::ZERO,
             updated_at: now,
             observed_since: None,
             silent_since: now,
         }
+    }
+
+    /// Suspects the peer after `factor` times the longest recent delay, instead of twice that.
+    pub fn with_factor(self, factor: u32) -> Self {
+        Self { factor, ..self }
     }
 
     /// Records that the peer was heard at `now`. For a peer that sends heartbeats.
@@ -73,7 +81,7 @@ impl FailureDetector {
     pub fn get_timeout(&self) -> Duration {
         match self.observed_since {
             Some(since) if self.updated_at >= since + WARM_UP_PERIOD => {
-                (2 * self.peak_delay).clamp(self.min_timeout, self.max_timeout)
+                (self.factor * self.peak_delay).clamp(self.min_timeout, self.max_timeout)
             }
             _ => self.max_timeout,
         }

@@ -14,6 +14,8 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const REPORTED_COMMIT_WAIT: Duration = Duration::from_secs(3);
+
 /// Simulates the store under faults. Set RUST_LOG to info, debug or trace to follow one seed.
 #[derive(Parser)]
 struct Options {
@@ -32,6 +34,12 @@ struct Options {
     /// Replaces the drawn round trip between zones.
     #[arg(long)]
     zone_round_trip_ms: Option<u64>,
+    /// Selects a short timeout and low limits by the seed, even for the faults of slow links.
+    #[arg(long)]
+    low_limits: bool,
+    /// Adds a client that commits 300 kB at a time.
+    #[arg(long)]
+    large_commits: bool,
     /// The number of threads.
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
@@ -66,6 +74,9 @@ impl Totals {
         }
         if let Some(report) = &summary.failover {
             println!("seed {seed}: {report}");
+        }
+        if summary.longest_commit_wait >= REPORTED_COMMIT_WAIT {
+            println!("seed {seed}: a commit waited for {:.2?}", summary.longest_commit_wait);
         }
         self.longest_commit_wait =
             self.longest_commit_wait.max((summary.longest_commit_wait, seed));
@@ -104,6 +115,10 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
             run_modified_seed(seed, options.selection, |scenario| {
                 if !matches!(scenario.profile, Profile::Recovery | Profile::Burst) {
                     scenario.node_count = options.node_count.unwrap_or(scenario.node_count);
+                }
+                scenario.has_large_commits = options.large_commits;
+                if options.low_limits {
+                    scenario.use_low_limits(seed);
                 }
                 if let Some(millis) = options.zone_round_trip_ms {
                     scenario.zone_round_trip = Duration::from_millis(millis);

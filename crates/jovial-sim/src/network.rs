@@ -83,6 +83,8 @@ pub struct Network {
     pub throttled_links: BTreeSet<(NodeId, NodeId)>,
     /// When each direction with a limited bandwidth has sent what it was given.
     idle_times: BTreeMap<(NodeId, NodeId), Duration>,
+    /// When the latest message of each direction arrives, if the scenario keeps them in order.
+    arrival_times: BTreeMap<(NodeId, NodeId), Duration>,
     pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
@@ -117,7 +119,13 @@ impl Environment {
 
     /// Returns the delay of one message, or `None` if it is lost.
     pub fn draw_transit(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
-        (!self.draw_fault()).then(|| self.draw_latency(from.0, to.0))
+        let delay = (!self.draw_fault()).then(|| self.draw_latency(from.0, to.0))?;
+        if !self.scenario.has_ordered_links {
+            return Some(delay);
+        }
+        let arrival = self.network.arrival_times.entry((from, to)).or_default();
+        *arrival = (self.now + delay).max(*arrival);
+        Some(*arrival - self.now)
     }
 
     /// Queues `message` between two data planes. Returns the time until its last byte is sent.

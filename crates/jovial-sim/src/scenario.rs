@@ -79,6 +79,8 @@ pub struct Scenario {
     pub has_quotas: bool,
     /// A client commits 300 kB at a time, in the others' partitions. No seed selects it.
     pub has_large_commits: bool,
+    /// No message between two nodes overtakes another, as over one connection.
+    pub has_ordered_links: bool,
     /// Multiplies the CPU costs of the nodes. At 0, work takes no time.
     pub cpu_cost_factor: u32,
     /// Of each direction between two data planes. `None` is unlimited.
@@ -123,6 +125,14 @@ impl Scenario {
             return String::new();
         }
         format!("zone-{}", node_number % ZONE_COUNT)
+    }
+
+    /// Sets one of six combinations of a short timeout and low limits, by `seed`.
+    pub fn use_low_limits(&mut self, seed: u64) {
+        let index = (seed % 6) as usize;
+        self.call_timeout = Duration::from_millis([300, 1000, 2500][index % 3]);
+        self.max_grant = [16, 32_768][index / 3];
+        self.log_memory_bytes = [32 << 10, 128 << 20][index % 2];
     }
 
     /// Replaces the drawn limits with those of production.
@@ -185,6 +195,7 @@ impl Scenario {
                 .filter(|_| has_limits),
             burst_multiplier: 5.0,
             has_large_commits: false,
+            has_ordered_links: profile == Profile::Failover,
             profile,
             node_count: choose(
                 random,
@@ -243,9 +254,8 @@ impl Scenario {
         if !matches!(scenario.faults[..], [Fault::SlowNetwork | Fault::LowBandwidth]) {
             return scenario;
         }
-        // A leader with a round trip of 240 ms stays. Its commits exceed the shortest timeouts and
-        // the lowest limits, so these are as in production. A move refuses staged writes for up to
-        // 5 s even without a fault.
+        // A slow node's commits can exceed the shortest timeouts and the lowest limits, so these are
+        // as in production. A move refuses staged writes for up to 5 s even without a fault.
         let (call_timeout, max_grant) = (Duration::from_secs(10), 32_768);
         Self { call_timeout, max_grant, log_memory_bytes: 128 << 20, has_moves: false, ..scenario }
     }

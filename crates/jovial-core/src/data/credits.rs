@@ -17,7 +17,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 const SATURATED_BUSY_PERCENT: u8 = 80;
 
 impl DataPlane {
-    /// Routes a request of one of this node's clients, as soon as it has credits.
+    /// Routes a request of one of this node's clients, as soon as it has a leader and credits.
     pub(super) fn submit_request(
         &mut self,
         now: Now,
@@ -26,6 +26,14 @@ impl DataPlane {
     ) -> Result<(), Rejection> {
         if now.monotonic >= deadline {
             return Err(Rejection::create_expired());
+        }
+        if let Some(partition) = self.find_awaited_partition((now.monotonic, deadline), &request) {
+            self.router
+                .held_requests
+                .entry(partition)
+                .or_default()
+                .push((caller, deadline, request));
+            return Ok(());
         }
         let request = match self.build_ticket(now, caller, &request, deadline) {
             Some(ticket) => self.queue.submit_request(now.monotonic, (caller, request), ticket),
@@ -57,8 +65,9 @@ impl DataPlane {
         Some(ticket)
     }
 
-    /// Routes the waiting requests that now have credits.
+    /// Routes the waiting requests that now have a leader and credits.
     pub(super) fn start_queued_requests(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.release_held_requests(now);
         while let Some((caller, request)) = self.queue.pop_request(now.monotonic) {
             outputs.push(Output::Started { caller });
             if let Err(rejection) = self.route_request(now, caller, request) {

@@ -207,8 +207,10 @@ impl DataPlane {
             let Forwarded { caller, partition, sent_at, .. } = *request;
             let leader =
                 *leaders.entry(partition).or_insert_with(|| self.find_leader_node(partition));
-            // A leader that hands over still answers, and its answers are definite.
+            // A leader that hands over still answers, and its answers are definite. So does one that
+            // is falsely suspected, and a resend is of no use until it has a successor.
             let is_abandoned = leader != Some(request.leader)
+                && (leader.is_some() || request.is_for_follower)
                 && ((now >= request.probe_at && !request.is_for_follower)
                     || !self.is_reachable(request.leader));
             if is_abandoned || now >= request.deadline {

@@ -2,7 +2,7 @@
 
 use jovial_proto::Rejection;
 use jovial_proto::data::{DataRequest, DataResponse};
-use jovial_types::{CollectionId, GroupId, Timestamp};
+use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::reads::ReadMessage;
@@ -122,9 +122,16 @@ pub enum PartitionRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartitionResponse {
-    Vote { id: TransactionId, vote: Vote },
+    Vote {
+        id: TransactionId,
+        vote: Vote,
+    },
     DecisionLogged(TransactionId),
-    IsLeader { term: u64 },
+    /// Also goes to every node unasked. `failed_node` is then the previous leader, if that is unreachable.
+    IsLeader {
+        term: u64,
+        failed_node: Option<NodeId>,
+    },
     NotLeader,
 }
 

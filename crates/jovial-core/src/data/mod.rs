@@ -15,6 +15,7 @@ mod credits;
 mod floor_queue;
 mod forwarding;
 mod leader;
+mod leader_search;
 mod merging;
 mod message;
 mod mirroring;
@@ -271,12 +272,7 @@ impl DataPlane {
                 replica.leader = Some(Leader::new(now.monotonic, group, term, &replica.state));
                 self.next_report_at = now.monotonic;
                 self.coordinator.record_loss(self.node, Some(group));
-                self.coordinator.handle_leader_found(
-                    now.monotonic,
-                    group,
-                    self.node,
-                    &mut self.coordinator_actions,
-                );
+                self.announce_leadership(group, term);
             }
             ReplicaEvent::LeaderLost { group } => self.resign_leader(now, group, outputs),
             ReplicaEvent::CheckpointDue { group, index } => {

@@ -111,7 +111,7 @@ impl DataPlane {
             PartitionRequest::FindLeader => self.outbox.send(Outgoing::respond(
                 from,
                 id,
-                PartitionResponse::IsLeader { term: leader.term },
+                PartitionResponse::IsLeader { term: leader.term, failed_node: None },
             )),
             PartitionRequest::Pull(pull) => {
                 let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
@@ -149,16 +149,8 @@ impl DataPlane {
             PartitionResponse::DecisionLogged(id) => {
                 self.coordinator.handle_decision_logged(partition, id, actions)
             }
-            PartitionResponse::IsLeader { term } => {
-                let local_hint = self.replicas.get_leader(partition);
-                if let Some(is_new_term) =
-                    self.router.handle_is_leader(partition, (term, from), local_hint)
-                {
-                    if is_new_term {
-                        self.coordinator.record_loss(from, Some(partition));
-                    }
-                    self.coordinator.handle_leader_found(now, partition, from, actions);
-                }
+            PartitionResponse::IsLeader { term, failed_node } => {
+                self.handle_leader(now, (partition, from), term, failed_node)
             }
             PartitionResponse::NotLeader => {
                 self.coordinator.record_loss(from, Some(partition));
@@ -205,29 +197,6 @@ impl DataPlane {
             let round_trip = self.replicas.get_round_trip(node);
             (node, round_trip.unwrap_or_else(|| self.link.timeline().get_round_trip()))
         })
-    }
-
-    /// Asks the replicas of `partition` which of them leads it.
-    pub(super) fn probe_partition(&mut self, now: Monotonic, partition: GroupId) {
-        let topology = self.link.catalog().topology();
-        let Some(placement) =
-            topology.get_group(partition).filter(|_| self.router.begin_probe(now, partition))
-        else {
-            return;
-        };
-        // While the membership changes, the leader may be a node that the target does not name.
-        let is_search_wide = self.router.begin_wide_probe(now, partition);
-        let nodes = topology.nodes.iter().map(|node| node.id);
-        for node in nodes.filter(|node| {
-            is_search_wide
-                || placement.replicas.contains(node)
-                || self.router.get_leader(partition, None) == Some(*node)
-        }) {
-            self.outbox.send(Outgoing::Message(
-                node,
-                DataMessage::Request { partition, request: PartitionRequest::FindLeader },
-            ));
-        }
     }
 
     /// Asks the leader of `partition` to keep all its sinces current, if a watch gets them from this node.

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use jovial_types::{GroupId, NodeId};
 
+use super::leader_search::HeldRequest;
 use crate::Monotonic;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
 const WIDE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A partition counts as unavailable once probes have had no answer for this long.
-const UNAVAILABLE_AFTER: Duration = Duration::from_millis(80);
+/// A pre-vote, a vote, the first entry and the announcement.
+const ELECTION_ROUND_TRIPS: u32 = 4;
+/// What an election may take, besides its round trips.
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(80);
 
 #[derive(Debug, Default)]
 struct Route {
@@ -26,6 +29,10 @@ struct Route {
 #[derive(Debug, Default)]
 pub struct Router {
     routes: BTreeMap<GroupId, Route>,
+    /// By the partition whose leader they wait for, in order of arrival.
+    pub held_requests: BTreeMap<GroupId, Vec<HeldRequest>>,
+    /// The round trip to a majority of the nodes, as of the latest probe.
+    pub round_trip: Duration,
 }
 
 impl Router {
@@ -35,9 +42,14 @@ impl Router {
         Some(route.leader.filter(|_| local_hint.is_none() || local_hint == route.local_hint)?.1)
     }
 
+    pub fn get_election_timeout(&self) -> Duration {
+        MIN_ELECTION_TIMEOUT + ELECTION_ROUND_TRIPS * self.round_trip
+    }
+
+    /// Returns whether probes have had no answer for longer than an election takes.
     pub fn is_unavailable(&self, now: Monotonic, partition: GroupId) -> bool {
         let unanswered_since = self.routes.get(&partition).and_then(|route| route.unanswered_since);
-        unanswered_since.is_some_and(|since| now >= since + UNAVAILABLE_AFTER)
+        unanswered_since.is_some_and(|since| now >= since + self.get_election_timeout())
     }
 
     /// Returns whether to probe the replicas of `partition` now.

@@ -75,7 +75,6 @@ impl Follower {
             sender: core.identity,
             sequence: heartbeat.sequence,
             is_corrupt: core.is_corrupt(),
-            quorum_round_trip: core.quorum_round_trip,
         };
         core.send(from, Body::HeartbeatResponse(response));
     }

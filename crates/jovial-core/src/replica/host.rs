@@ -21,7 +21,8 @@ use super::raft::Role;
 use super::raft_core::WriteProgress;
 use super::retention::limit_log_memory;
 use super::sync_queue::SyncQueue;
-use super::timing::{CONTROL_KEEPALIVE_INTERVAL, DATA_KEEPALIVE_INTERVAL, TICK};
+use super::timing::{CONTROL_TIMING, DATA_TIMING, TICK};
+use crate::routing::Congestion;
 use crate::storage::{DiskLevel, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
 
@@ -91,19 +92,14 @@ impl ReplicaHost {
         now: Monotonic,
         mut restored: RestoredState,
     ) -> Self {
-        let keepalive_interval = match plane {
-            PlaneKind::Control => CONTROL_KEEPALIVE_INTERVAL,
-            PlaneKind::Data => DATA_KEEPALIVE_INTERVAL,
+        let timing = match plane {
+            PlaneKind::Control => CONTROL_TIMING,
+            PlaneKind::Data => DATA_TIMING,
         };
         let mut host = Self {
             plane,
             validator: None,
-            node_state: NodeState::new(
-                config.node,
-                config.seed ^ plane as u64,
-                now,
-                keepalive_interval,
-            ),
+            node_state: NodeState::new(config.node, config.seed ^ plane as u64, now, timing),
             replicas: Replicas::default(),
             targets: BTreeMap::new(),
             tombstones: BTreeMap::new(),
@@ -316,9 +312,15 @@ impl ReplicaHost {
         }
     }
 
-    /// Is called repeatedly with each group and follower whose appends wait long for their link.
-    pub fn record_congestion(&mut self, congested_appends: Vec<(GroupId, NodeId)>) {
-        for (group, follower) in congested_appends {
+    /// Is called before each poll.
+    pub(crate) fn record_congestion(&mut self, congestion: Congestion) {
+        for node in congestion.chunk_senders {
+            self.node_state.record_chunk(node);
+        }
+        for node in congestion.saturated_links {
+            self.node_state.record_saturated_link(node);
+        }
+        for (group, follower) in congestion.appends {
             if let Some(Role::Leader(leader)) =
                 self.replicas.by_group.get_mut(&group).map(|replica| &mut replica.raft.role)
             {
@@ -426,6 +428,12 @@ impl ReplicaHost {
         let leader = replica.raft.get_leader().filter(|node| *node != self.node_state.node)?;
         let core = &replica.raft.core;
         (core.is_trusted() && self.node_state.is_healthy()).then_some((leader, core.term))
+    }
+
+    /// Returns the node that led `group` before this one, if its connection has closed or it is silent.
+    pub fn get_failed_predecessor(&self, group: GroupId) -> Option<NodeId> {
+        let predecessor = self.replicas.by_group.get(&group)?.raft.as_leader()?.predecessor;
+        predecessor.filter(|node| !self.is_reachable(*node))
     }
 
     /// Returns `false` if `node` is suspected: its connection closed, it is silent, or it does not hear this node.
@@ -562,7 +570,9 @@ impl ReplicaHost {
             let mut peers: BTreeSet<NodeId> =
                 replicas.iter().flat_map(|replica| replica.raft.core.membership.nodes()).collect();
             peers.remove(&self.node_state.node);
-            self.node_state.set_shared_peers(&peers);
+            let cores = replicas.iter().map(|it| &it.raft.core).filter(|core| core.is_voter());
+            let voters = cores.flat_map(|core| core.membership.voters.iter().copied()).collect();
+            self.node_state.set_shared_peers(&peers, &voters);
         }
         replicas.iter_mut().for_each(|replica| replica.tick(&mut self.node_state));
         let mut rafts: Vec<_> = replicas.into_iter().map(|replica| &mut replica.raft).collect();

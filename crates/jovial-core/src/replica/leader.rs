@@ -1,7 +1,6 @@
 //! The leader's role: replication, commits, reads, rejoin entries and the transfer of leadership.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::NodeId;
@@ -18,7 +17,7 @@ use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
 use super::timing::{
     CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS,
-    MIN_ROUND_TRIP_RISE, SLOW_LEADER_MARGIN, STABLE_TICKS, TICK, TRANSFER_TICKS,
+    SEVERE_DELAY, STABLE_TICKS, TICK, TRANSFER_TICKS,
 };
 use crate::storage::DiskLevel;
 
@@ -26,6 +25,8 @@ use crate::storage::DiskLevel;
 pub struct Leader {
     /// Every other member.
     followers: BTreeMap<NodeId, Progress>,
+    /// The leader that this replica last knew before it won.
+    pub predecessor: Option<NodeId>,
     /// Whether `LeaderReady` is in effect.
     is_ready: bool,
     /// The entry that must be applied before `LeaderReady`.
@@ -43,14 +44,6 @@ pub struct Leader {
     pub lacks_disk_space: bool,
     /// How long commits have depended on a voter whose disk is full.
     full_voter_ticks: u32,
-    /// How long a quorum of followers has been faster by half of `SLOW_LEADER_MARGIN` without a break.
-    slow_ticks: u32,
-    /// The quorum round trip at its latest rise, and the ticks since then.
-    last_rise: (Option<Duration>, u32),
-    /// How long the quorum round trip has risen without a break.
-    rising_ticks: u32,
-    /// How much longer the preferred leader must not be slower before it gets the leadership back.
-    pub return_delay_ticks: u32,
     /// This node's links are narrow, and it was elected despite that, or no follower was free of it.
     are_all_links_narrow: bool,
     age_ticks: u32,
@@ -155,73 +148,20 @@ impl Leader {
         })
     }
 
-    /// Returns whether `node` would take much longer to reach a majority than this leader, or than a quorum
-    /// of active followers, which would make it step down again.
-    pub fn is_slower(&self, core: &RaftCore, node: NodeId) -> bool {
-        let round_trip = self.followers.get(&node).and_then(|it| it.quorum_round_trip);
-        let is_faster = |other| is_much_longer(round_trip, other, SLOW_LEADER_MARGIN / 2);
-        let is_faster_follower = |_, progress: Option<&Progress>| {
-            progress.is_some_and(|it| it.is_active() && is_faster(it.quorum_round_trip))
-        };
-        is_faster(core.quorum_round_trip)
-            || core.get_quorum().is_reached(self.list_supporters(core, is_faster_follower))
-    }
-
-    /// Returns whether followers that reach each other much sooner than this leader does are a quorum.
-    /// It compares, so that no leader is replaced where all links are slow.
-    fn has_faster_quorum(
-        &self,
-        core: &RaftCore,
-        margin: Duration,
-        is_eligible: impl Fn(NodeId) -> bool,
-    ) -> bool {
-        let is_faster = |node, progress: Option<&Progress>| {
-            let round_trip = progress.and_then(|it| it.quorum_round_trip);
-            is_much_longer(core.quorum_round_trip, round_trip, margin) && is_eligible(node)
-        };
-        core.get_quorum().is_reached(self.list_supporters(core, is_faster))
-    }
-
-    /// Is called once in each tick. `round_trip` is measured once in `HEARTBEAT_TICKS`.
-    fn record_rise(&mut self, round_trip: Option<Duration>) {
-        let (previous, elapsed_ticks) = &mut self.last_rise;
-        *elapsed_ticks += 1;
-        if round_trip > previous.map(|it| it + MIN_ROUND_TRIP_RISE) {
-            self.rising_ticks = self.rising_ticks.saturating_add(*elapsed_ticks);
-        } else if *elapsed_ticks >= 2 * HEARTBEAT_TICKS {
-            self.rising_ticks = 0;
-        } else {
-            return;
+    /// Returns whether this node is slow, and a quorum of followers can elect a faster leader. Where
+    /// the delay comes from the leader's own load, each voter tries once.
+    fn has_faster_successor(&self, core: &RaftCore, node_state: &NodeState) -> bool {
+        if !node_state.is_slow(core.node) {
+            return false;
         }
-        self.last_rise = (round_trip, 0);
-    }
-
-    /// Is called once in each tick. Returns whether a faster quorum should elect another leader.
-    fn review_round_trips(&mut self, core: &RaftCore) -> bool {
-        let is_preferred_slower =
-            core.target.preferred_leader.is_some_and(|node| self.is_slower(core, node));
-        self.return_delay_ticks = if is_preferred_slower {
-            STABLE_TICKS
-        } else {
-            self.return_delay_ticks.saturating_sub(1)
+        let is_fast = |node| self.is_caught_up(core, node) && !node_state.is_slow(node);
+        let is_untried = |node: &NodeId| {
+            is_fast(*node) && node_state.is_peer_healthy(*node) && !node_state.is_demoted(*node)
         };
-        // A round trip that rises gradually has shown that it is no burst before it reaches the margin.
-        let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN / 2, |_| true);
-        self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
-        self.record_rise(core.quorum_round_trip);
-        let margin = if self.rising_ticks >= STABLE_TICKS {
-            // Commits would be slow for as long as it takes to reach the whole margin.
-            SLOW_LEADER_MARGIN / 2
-        } else if self.slow_ticks >= STABLE_TICKS {
-            SLOW_LEADER_MARGIN
-        } else {
-            // A burst of load can add as much for a moment.
-            SLOW_LEADER_MARGIN * 2
-        };
-        // A transfer that the slow links have made fail must not delay this.
-        is_slow
-            && self.age_ticks >= STABLE_TICKS
-            && self.has_faster_quorum(core, margin, |node| self.is_caught_up(core, node))
+        let has_untried_voter =
+            !self.are_all_links_narrow && core.membership.voters.iter().any(is_untried);
+        core.get_quorum().is_reached(self.list_supporters(core, |node, _| is_fast(node)))
+            && (has_untried_voter || node_state.get_excess_delay() >= SEVERE_DELAY)
     }
 
     pub fn record_congestion(&mut self, follower: NodeId) {
@@ -241,7 +181,7 @@ impl Leader {
         let is_prompt = |node, progress: &Progress| {
             progress.is_active()
                 && progress.congested_ticks == 0
-                && node_state.get_round_trip(node) < Some(SLOW_LEADER_MARGIN)
+                && node_state.get_round_trip(node) < Some(SEVERE_DELAY)
         };
         if !self.followers.iter().any(is_congested) || self.has_quorum(core, is_prompt) {
             return false;
@@ -411,7 +351,6 @@ impl Leader {
         let sequence = response.sequence.min(self.sequence);
         if let Some(progress) = self.record_response(core, from, response.sender) {
             progress.is_corrupt = response.is_corrupt;
-            progress.quorum_round_trip = response.quorum_round_trip;
             progress.record_heartbeat_response(sequence, core.log.last().index);
         }
     }
@@ -470,7 +409,8 @@ impl Leader {
         }
         self.renew_catch_up(core, recent_commit, node_state);
         self.review_disk_space(core, node_state);
-        let is_too_slow = self.review_round_trips(core) | self.review_bandwidth(core, node_state);
+        let is_too_slow =
+            self.review_bandwidth(core, node_state) || self.has_faster_successor(core, node_state);
         // The first answers take a round trip. Later ones follow each other at the heartbeat interval.
         let voters = core.membership.voters.iter().filter(|node| node_state.is_reachable(**node));
         let round_trip = voters.filter_map(|node| node_state.get_round_trip(*node)).max();
@@ -534,13 +474,6 @@ impl Leader {
         tracing::info!(group = %core.group, term = core.term, "stepping down as leader");
         self.followers.keys().for_each(|node| core.send(*node, Body::Resign));
     }
-}
-
-/// Returns whether both round trips are known, and `first` exceeds twice `second` by `margin`.
-pub fn is_much_longer(first: Option<Duration>, second: Option<Duration>, margin: Duration) -> bool {
-    first
-        .zip(second)
-        .is_some_and(|(first, second)| first > second.saturating_mul(2).saturating_add(margin))
 }
 
 /// Returns the last index at which the log may match that of a follower whose last candidate is `conflict`.

@@ -1,12 +1,11 @@
 //! Messages between hosts.
 
-use std::time::Duration;
-
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
 use super::membership::Membership;
+use super::speed::Speed;
 use crate::storage::DiskLevel;
 
 /// About what the encoding adds to the data of entries.
@@ -29,6 +28,11 @@ pub enum Health {
 pub struct ReplicaMessage {
     pub(super) health: Health,
     pub(super) disk_level: DiskLevel,
+    pub(super) speed: Speed,
+    /// The time in which a majority of the voters has lately answered the sender.
+    pub(super) quorum_delay_millis: Option<u16>,
+    /// The sender's load exceeds its link to the recipient.
+    pub(super) is_link_saturated: bool,
     /// The sender does not find the recipient silent. Reveals a one-way partition.
     pub(super) hears_recipient: bool,
     /// The sender's monotonic clock.
@@ -146,8 +150,6 @@ pub struct HeartbeatResponse {
     pub sender: Identity,
     pub sequence: u64,
     pub is_corrupt: bool,
-    /// The time in which a majority of the voters answers the sender.
-    pub quorum_round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

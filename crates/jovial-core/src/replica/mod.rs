@@ -5,7 +5,7 @@
 //!
 //! | Files | Job |
 //! |---|---|
-//! | `host`, `sync_queue`, `retention` | What the groups of a node share |
+//! | `host`, `node_state`, `speed`, `sync_queue`, `retention` | What the groups of a node share |
 //! | `group`, `repair` | One replica's storage, deliveries and recovery |
 //! | `raft` | Terms, votes and the transitions between roles |
 //! | `leader`, `placement`, `candidate`, `follower` | The roles |
@@ -63,6 +63,7 @@ mod raft;
 mod raft_core;
 mod repair;
 mod retention;
+mod speed;
 mod sync_queue;
 #[cfg(test)]
 mod tests;

@@ -10,9 +10,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::message::{GroupMessage, Health, Incarnation, ReplicaMessage};
+use super::speed::{Speed, SpeedMonitor};
 use super::timing::{
-    HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS, NARROW_LINKS_TICKS,
-    STABLE_TICKS,
+    CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, NARROW_LINKS_TICKS,
+    PeerTiming, SEVERE_DELAY, SILENCE_FACTOR, STABLE_TICKS,
 };
 use crate::Monotonic;
 use crate::storage::DiskLevel;
@@ -20,6 +21,8 @@ use crate::storage::DiskLevel;
 struct Peer {
     /// The nodes share a group, and so exchange keepalives.
     is_shared: bool,
+    /// Both are voters of some group.
+    is_fellow_voter: bool,
     detector: FailureDetector,
     /// The detector's verdict at the latest poll.
     is_silent: bool,
@@ -34,6 +37,17 @@ struct Peer {
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
     has_narrow_links: bool,
+    /// As it has reported them.
+    speed: Speed,
+    quorum_delay: Option<Duration>,
+    /// The `echo_micros` of the first message that arrived since the latest poll, which waited longest.
+    first_echo_micros: Option<u64>,
+    /// The ticks for which the link still counts as saturated, by this node and by the peer.
+    saturated_ticks: [u32; 2],
+    /// The longest round trip of the current tick, and of the latest one that had any.
+    longest_round_trips: [Option<Duration>; 2],
+    /// Something has arrived from it since the latest poll.
+    has_arrival: bool,
     /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
     arrival: Option<(u64, Option<u64>)>,
     /// Its clock when it sent its latest message, minus this node's clock at the arrival.
@@ -50,8 +64,14 @@ impl Peer {
 
     fn record_clocks(&mut self, now_micros: u64, sent_micros: u64, echo_micros: Option<u64>) {
         self.clock_offset_micros = Some(sent_micros.wrapping_sub(now_micros));
-        if let Some(sample) = echo_micros.and_then(|echo| now_micros.checked_sub(echo)) {
-            let sample = Duration::from_micros(sample);
+        let measure = |echo: Option<u64>| now_micros.checked_sub(echo?).map(Duration::from_micros);
+        let first_sample = measure(self.first_echo_micros.take());
+        if let Some(sample) = measure(echo_micros) {
+            // On a saturated link, only the wait for this node's thread says how fast the node is.
+            let is_saturated = self.saturated_ticks != [0; 2];
+            let queueing = sample.min(SEVERE_DELAY) * u32::from(is_saturated);
+            let longest = first_sample.unwrap_or(sample).saturating_sub(queueing);
+            self.longest_round_trips[0] = self.longest_round_trips[0].max(Some(longest));
             // The messages that queued up during a pause must not distort the average.
             let smooth = |average: Duration| {
                 (7 * average + sample.min(2 * average + Duration::from_millis(1))) / 8
@@ -83,8 +103,8 @@ pub struct NodeState {
     now: Monotonic,
     /// The clock of suspicions and elections. A node that was itself starved suspects nobody.
     pub clock: RunningClock,
-    keepalive_interval: Duration,
-    next_keepalive: Monotonic,
+    timing: PeerTiming,
+    speed: SpeedMonitor,
     tick_count: u64,
     /// The calls of `record_lag` in the previous tick and in this one.
     lagging_counts: [usize; 2],
@@ -92,7 +112,7 @@ pub struct NodeState {
 }
 
 impl NodeState {
-    pub fn new(node: NodeId, seed: u64, now: Monotonic, keepalive_interval: Duration) -> Self {
+    pub fn new(node: NodeId, seed: u64, now: Monotonic, timing: PeerTiming) -> Self {
         Self {
             node,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -106,9 +126,9 @@ impl NodeState {
             transfer_budget: 0,
             narrow_links_ticks: 0,
             now,
-            clock: RunningClock::new(keepalive_interval * 3 / 2, now),
-            keepalive_interval,
-            next_keepalive: now,
+            clock: RunningClock::new(timing.keepalive_interval * 5 / 4, now),
+            timing,
+            speed: SpeedMonitor::new(timing.slow_margin),
             tick_count: 0,
             lagging_counts: [0; 2],
             peers: BTreeMap::new(),
@@ -116,10 +136,12 @@ impl NodeState {
     }
 
     fn get_or_add_peer(&mut self, node: NodeId) -> &mut Peer {
-        let min_timeout = MIN_TIMEOUT_INTERVALS * self.keepalive_interval;
+        let (min_timeout, now) = (self.timing.min_timeout, self.clock.running_time());
         self.peers.entry(node).or_insert_with(|| Peer {
             is_shared: false,
-            detector: FailureDetector::new(min_timeout, MAX_TIMEOUT, self.clock.running_time()),
+            is_fellow_voter: false,
+            detector: FailureDetector::new(min_timeout, MAX_TIMEOUT, now)
+                .with_factor(SILENCE_FACTOR),
             is_silent: false,
             is_cut_off: false,
             unheard_since: None,
@@ -128,6 +150,12 @@ impl NodeState {
             healthy_ticks: 0,
             lagging_ticks: 0,
             has_narrow_links: false,
+            speed: Speed::Normal,
+            quorum_delay: None,
+            first_echo_micros: None,
+            saturated_ticks: [0; 2],
+            longest_round_trips: [None; 2],
+            has_arrival: false,
             arrival: None,
             clock_offset_micros: None,
             round_trip: None,
@@ -184,15 +212,40 @@ impl NodeState {
     pub fn get_campaign_duration(&self, voters: &[NodeId]) -> Duration {
         let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
         let round_trip = reachable.filter_map(|voter| self.get_round_trip(*voter)).max();
-        2 * round_trip.unwrap_or_default().min(MAX_TIMEOUT) + 2 * self.keepalive_interval
+        2 * round_trip.unwrap_or_default().min(MAX_TIMEOUT) + 2 * self.timing.keepalive_interval
     }
 
-    /// Returns the time in which the nearest majority of `voters` answers this node, if it is known.
-    pub fn get_quorum_round_trip(&self, voters: &[NodeId]) -> Option<Duration> {
-        let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
-        let mut round_trips = Vec::from_iter(reachable.filter_map(|it| self.get_round_trip(*it)));
-        round_trips.sort_unstable();
-        round_trips.get(voters.len() / 2).copied()
+    fn get_speed(&self, node: NodeId) -> Speed {
+        let own = (node == self.node).then(|| self.speed.speed());
+        own.or(self.peers.get(&node).map(|peer| peer.speed)).unwrap_or_default()
+    }
+
+    /// Returns whether `node`, which may be this one, is much slower than a majority of the voters.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.get_speed(node) == Speed::Slow
+    }
+
+    /// Returns by how much the quorum delay of this node exceeds twice that of a majority.
+    pub fn get_excess_delay(&self) -> Duration {
+        self.speed.excess()
+    }
+
+    /// Returns whether `node`, which may be this one, has lately been slow or had narrow links.
+    pub fn is_demoted(&self, node: NodeId) -> bool {
+        self.get_speed(node) != Speed::Normal || self.has_narrow_links(node)
+    }
+
+    /// Records a sign of life of `node` that says nothing else about it.
+    pub fn record_chunk(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.has_arrival, peer.is_silent) = (true, false);
+        }
+    }
+
+    pub fn record_saturated_link(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.saturated_ticks[0] = CONGESTION_TICKS;
+        }
     }
 
     /// Records that a group which this node leads has no quorum without congested links.
@@ -228,11 +281,18 @@ impl NodeState {
         if message.health == Health::Loading {
             peer.healthy_ticks = 0;
         }
+        peer.quorum_delay = message.quorum_delay_millis.map(|it| Duration::from_millis(it.into()));
+        peer.saturated_ticks[1] = CONGESTION_TICKS * u32::from(message.is_link_saturated);
+        peer.first_echo_micros = peer.first_echo_micros.or(message.echo_micros);
         peer.arrival = Some((message.sent_micros, message.echo_micros));
         if message.hears_recipient {
             (peer.is_cut_off, peer.unheard_since) = (false, None);
         } else {
             peer.unheard_since.get_or_insert(now);
+        }
+        let previous_speed = std::mem::replace(&mut peer.speed, message.speed);
+        if peer.is_fellow_voter && (previous_speed, peer.speed) == (Speed::Normal, Speed::Slow) {
+            self.speed.record_slow_peer();
         }
     }
 
@@ -241,6 +301,7 @@ impl NodeState {
         let peer = self.get_or_add_peer(node);
         (peer.is_cut_off, peer.healthy_ticks) = (true, 0);
         (peer.arrival, peer.clock_offset_micros) = (None, None);
+        (peer.first_echo_micros, peer.longest_round_trips) = (None, [None; 2]);
         if !peer.is_shared {
             peer.detector.restart_silence(now);
         }
@@ -248,19 +309,25 @@ impl NodeState {
 
     /// Dates the messages that arrived since the previous call. Returns the newly suspected peers.
     pub fn advance_time(&mut self, now: Monotonic) -> Vec<NodeId> {
-        self.now = now;
+        let pause = now.saturating_sub(std::mem::replace(&mut self.now, now));
         let (running_time, mut suspects) = (self.clock.advance(now), Vec::new());
         for (node, peer) in &mut self.peers {
-            if let Some((sent_micros, echo_micros)) = peer.arrival.take() {
+            if std::mem::take(&mut peer.has_arrival) || peer.arrival.is_some() {
                 if peer.is_shared {
                     peer.detector.record_arrival(running_time);
                 } else {
                     peer.detector.restart_silence(running_time);
                 }
+            }
+            if let Some((sent_micros, echo_micros)) = peer.arrival.take() {
                 peer.record_clocks(now.as_micros() as u64, sent_micros, echo_micros);
             }
             if !peer.is_shared || peer.is_silent {
                 continue;
+            }
+            // What has stalled this node is likely to stall its peers too.
+            if pause > self.timing.keepalive_interval * 5 / 4 {
+                peer.detector.record_delay(running_time, pause);
             }
             // One report proves nothing: it may describe a stall of this node that is over.
             let is_unheard = peer
@@ -280,16 +347,21 @@ impl NodeState {
     pub fn get_deadline(&self) -> Monotonic {
         let watched = self.peers.values().filter(|peer| peer.is_shared && !peer.is_silent);
         let deadlines = watched.map(|peer| self.clock.to_real_time(peer.detector.get_deadline()));
-        deadlines.fold(self.next_keepalive, Monotonic::min)
+        deadlines.fold(self.get_keepalive_time(), Monotonic::min)
     }
 
-    /// Returns the peers that must be sent a message now. A busy link needs no keepalives.
-    pub fn list_due_keepalives(&mut self) -> Vec<NodeId> {
-        if self.now < self.next_keepalive {
+    fn get_keepalive_time(&self) -> Monotonic {
+        let sent_at = self.peers.values().filter(|peer| peer.is_shared).map(|peer| peer.sent_at);
+        sent_at.fold(self.now, Monotonic::min) + self.timing.keepalive_interval
+    }
+
+    /// Returns the peers that must be sent a message now. A busy link needs no keepalives, and
+    /// those of the others share a wake-up.
+    pub fn list_due_keepalives(&self) -> Vec<NodeId> {
+        if self.now < self.get_keepalive_time() {
             return Vec::new();
         }
-        let (now, interval) = (self.now, self.keepalive_interval);
-        self.next_keepalive = (self.next_keepalive + interval).max(now + interval / 2);
+        let (now, interval) = (self.now, self.timing.keepalive_interval);
         let due = self
             .peers
             .iter()
@@ -308,6 +380,10 @@ impl NodeState {
         let mut message = ReplicaMessage {
             health,
             disk_level: self.disk_level,
+            speed: self.speed.speed(),
+            quorum_delay_millis: (self.speed.get_reported_delay())
+                .map(|delay| delay.as_millis().try_into().unwrap_or(u16::MAX)),
+            is_link_saturated: false,
             hears_recipient: true,
             sent_micros,
             echo_micros: None,
@@ -316,6 +392,7 @@ impl NodeState {
         };
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.sent_at = self.now;
+            message.is_link_saturated = peer.saturated_ticks[0] > 0;
             message.hears_recipient = !peer.is_silent;
             message.echo_micros =
                 peer.clock_offset_micros.map(|offset| sent_micros.wrapping_add(offset));
@@ -323,21 +400,50 @@ impl NodeState {
         message
     }
 
-    /// Sets the nodes that this one shares a group with.
-    pub fn set_shared_peers(&mut self, shared: &BTreeSet<NodeId>) {
+    /// Sets the nodes that this one shares a group with, and the `voters` of those in which it votes.
+    pub fn set_shared_peers(&mut self, shared: &BTreeSet<NodeId>, voters: &BTreeSet<NodeId>) {
         let now = self.clock.running_time();
         for node in shared {
             let peer = self.get_or_add_peer(*node);
+            peer.is_fellow_voter = voters.contains(node);
             if !std::mem::replace(&mut peer.is_shared, true) {
                 peer.detector.restart_silence(now);
             }
         }
         for (_, peer) in self.peers.iter_mut().filter(|(node, _)| !shared.contains(node)) {
-            (peer.is_shared, peer.is_silent) = (false, false);
+            (peer.is_shared, peer.is_fellow_voter, peer.is_silent) = (false, false, false);
+        }
+    }
+
+    /// Compares the quorum delay of this node with those of its fellow voters.
+    fn review_speed(&mut self) {
+        let (mut round_trips, mut delays, mut voter_count) = (vec![Duration::ZERO], Vec::new(), 1);
+        for peer in self.peers.values_mut() {
+            let [current, previous] = peer.longest_round_trips;
+            peer.longest_round_trips = [None, current.or(previous)];
+            voter_count += usize::from(peer.is_fellow_voter);
+            if peer.is_fellow_voter && peer.is_reachable() {
+                round_trips.extend(current.or(previous));
+                delays.extend(peer.quorum_delay);
+            }
+        }
+        let [delay, majority_delay] = [round_trips, delays].map(|mut durations| {
+            durations.sort_unstable();
+            durations.get(voter_count / 2).copied()
+        });
+        let previous_speed = self.speed.speed();
+        self.speed.review_delay(delay, majority_delay);
+        if (previous_speed, self.speed.speed()) == (Speed::Normal, Speed::Slow) {
+            tracing::warn!(
+                ?delay,
+                ?majority_delay,
+                "this node is much slower than the other voters: giving up leaderships"
+            );
         }
     }
 
     pub fn tick(&mut self) {
+        self.review_speed();
         self.tick_count += 1;
         self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;
@@ -346,6 +452,7 @@ impl NodeState {
         // No keepalive would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
             peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
+            peer.saturated_ticks = peer.saturated_ticks.map(|ticks| ticks.saturating_sub(1));
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
             peer.is_shared || !peer.detector.is_suspected(now)

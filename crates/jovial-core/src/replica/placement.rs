@@ -6,11 +6,10 @@
 use jovial_types::NodeId;
 
 use super::durable::EntryKind;
-use super::leader::{Leader, is_much_longer};
+use super::leader::Leader;
 use super::membership::Membership;
 use super::node_state::NodeState;
 use super::raft_core::RaftCore;
-use super::timing::SLOW_LEADER_MARGIN;
 use crate::storage::DiskLevel;
 
 /// Starts the next leadership transfer or membership change, if none is in progress.
@@ -61,9 +60,6 @@ fn choose_successor(
         return Some(successor);
     }
     let is_leaving = !target.voters.contains(&core.node);
-    let is_distant = |node: &NodeId| {
-        is_much_longer(node_state.get_round_trip(*node), core.quorum_round_trip, SLOW_LEADER_MARGIN)
-    };
     let successor = eligible
         .filter(|node| target.voters.contains(node) && node_state.is_peer_stable(*node))
         .filter(|node| {
@@ -71,12 +67,9 @@ fn choose_successor(
                 || (is_preferred(node)
                     && has_space(node)
                     && !node_state.is_peer_lagging(*node)
-                    && !is_distant(node)
-                    && !node_state.has_narrow_links(*node)
-                    && leader.return_delay_ticks == 0
-                    && !leader.is_slower(core, *node))
+                    && !node_state.is_demoted(*node))
         })
-        .max_by_key(|node| (has_space(node), !leader.is_slower(core, *node), is_preferred(node)))?;
+        .max_by_key(|node| (has_space(node), !node_state.is_demoted(*node), is_preferred(node)))?;
     node_state.transfer_budget = node_state.transfer_budget.checked_sub(1)?;
     Some(successor)
 }

@@ -1,7 +1,6 @@
 //! What a leader knows of one follower, and what it may send to it next.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -62,8 +61,6 @@ pub struct Progress {
     /// The delivered and pending snapshots since it was last close, or two consecutive transfers failed.
     snapshot_count: u32,
     has_last_transfer_failed: bool,
-    /// The time in which a majority of the voters answers it.
-    pub quorum_round_trip: Option<Duration>,
     /// What it has acknowledged by now if it keeps up, given its distance.
     pub expected_index: u64,
     /// The latest heartbeat that it answered.
@@ -94,7 +91,6 @@ impl Progress {
             withheld_index: None,
             snapshot_count: 0,
             has_last_transfer_failed: false,
-            quorum_round_trip: None,
             expected_index: last_index,
             acknowledged_sequence: 0,
             rejoin_index: None,

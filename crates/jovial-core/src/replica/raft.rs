@@ -9,7 +9,7 @@ use rand::Rng;
 use super::candidate::Candidate;
 use super::durable::{Entry, Trust};
 use super::follower::Follower;
-use super::leader::{Leader, is_much_longer};
+use super::leader::Leader;
 use super::membership::Membership;
 use super::message::{
     Append, AppendResponse, Body, Heartbeat, Notice, Origin, VoteKind, VoteRequest, VoteResponse,
@@ -17,7 +17,7 @@ use super::message::{
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
 use super::raft_core::{Corruption, RaftCore};
-use super::timing::{MAX_TIMEOUT, MAX_VOTE_TIMEOUT, SLOW_LEADER_MARGIN, TICK};
+use super::timing::{MAX_TIMEOUT, MAX_VOTE_TIMEOUT, TICK};
 use crate::storage::DiskLevel;
 
 pub enum Role {
@@ -170,10 +170,6 @@ impl Raft {
 
     pub fn tick(&mut self, node_state: &mut NodeState) {
         self.core.lagging_ticks = self.core.lagging_ticks.saturating_add(1);
-        if node_state.is_heartbeat_tick() {
-            self.core.quorum_round_trip =
-                node_state.get_quorum_round_trip(&self.core.membership.voters);
-        }
         if let Role::Leader(leader) = &mut self.role {
             self.core.lagging_ticks = 0;
             match leader.tick(&self.core, node_state) {
@@ -204,23 +200,13 @@ impl Raft {
         self.core.vote.is_some() && self.core.written.vote_sequence > node_state.synced_sequence
     }
 
-    /// Returns whether `node` is so much further away than a majority that it would step down as leader.
-    fn is_distant(&self, node: NodeId, node_state: &NodeState) -> bool {
-        is_much_longer(
-            node_state.get_round_trip(node),
-            self.core.quorum_round_trip,
-            SLOW_LEADER_MARGIN,
-        )
-    }
-
     /// Returns the number of voters that campaign before this one.
     fn get_campaign_rank(&self, node_state: &NodeState) -> u32 {
         let RaftCore { group, membership: Membership { voters, .. }, target, .. } = &self.core;
         let get_order = |node: NodeId| {
             let is_suspect = self.last_leader == Some(node)
                 || !node_state.is_reachable(node)
-                || node_state.has_narrow_links(node)
-                || self.is_distant(node, node_state);
+                || node_state.is_demoted(node);
             // The rotation spreads the leaderships of a failed node over the others.
             let rotation =
                 (voters.partition_point(|voter| *voter < node) + group.0 as usize) % voters.len();
@@ -242,7 +228,7 @@ impl Raft {
         // An unfit replica still campaigns in the end, since it may have the only complete log.
         let has_space = node_state.disk_level == DiskLevel::Normal;
         let node = self.core.node;
-        let has_given_way = self.last_leader == Some(node) && node_state.has_narrow_links(node);
+        let has_given_way = self.last_leader == Some(node) && node_state.is_demoted(node);
         let penalty = if self.is_fit_to_lead(node_state) && has_space && !has_given_way {
             Duration::ZERO
         } else {
@@ -320,9 +306,9 @@ impl Raft {
         match (candidate.has_won(&self.core), candidate.is_pre_vote()) {
             (true, true) => self.campaign(VoteKind::Vote),
             (true, false) => {
-                let leader = Leader::new(&mut self.core, candidate.list_last_indexes());
+                let mut leader = Leader::new(&mut self.core, candidate.list_last_indexes());
+                leader.predecessor = self.last_leader.replace(self.core.node);
                 self.role = Role::Leader(Box::new(leader));
-                self.last_leader = Some(self.core.node);
             }
             (false, _) if candidate.has_lost(&self.core) => self.become_follower(self.core.term),
             (false, _) => {}
@@ -384,14 +370,15 @@ impl Raft {
         {
             return;
         }
-        let (last, is_distant) = (self.core.log.last(), self.is_distant(origin.node, node_state));
+        let last = self.core.log.last();
+        let get_priority = |node, last| (!node_state.is_slow(node), last, node);
         match &mut self.role {
             _ if is_later && !is_pre_vote => self.become_follower(origin.term),
             // Two pre-votes that cross would both succeed and split the vote, so one side gives way.
             Role::Candidate(candidate) if is_later && candidate.is_pre_vote() => {
                 candidate.is_deferring |= node_state.is_peer_healthy(origin.node)
-                    && !is_distant
-                    && (request.last, origin.node) > (last, self.core.node)
+                    && request.last >= last
+                    && get_priority(origin.node, request.last) > get_priority(self.core.node, last)
             }
             _ => {}
         }

@@ -1,7 +1,6 @@
 //! The state that a replica has in every role, and its pending outputs.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
@@ -54,8 +53,6 @@ pub struct RaftCore {
     pub replicated_index: u64,
     /// The time since this replica led, or its leader found it caught up.
     pub lagging_ticks: u32,
-    /// The time in which a majority of the voters answers this node.
-    pub quorum_round_trip: Option<Duration>,
     pub corruption: Corruption,
     pub checkpoints: CheckpointState,
     /// The recipients of the snapshots that the storage engine is sending.
@@ -84,7 +81,6 @@ impl RaftCore {
             target: GroupTarget::default(),
             replicated_index: 0,
             lagging_ticks: u32::MAX,
-            quorum_round_trip: None,
             corruption: Corruption::None,
             checkpoints: CheckpointState::new(state.truncated.index, 0),
             snapshot_recipients: BTreeSet::new(),

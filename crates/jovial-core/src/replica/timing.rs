@@ -6,26 +6,41 @@
 use std::time::Duration;
 
 pub const TICK: Duration = Duration::from_millis(50);
-/// The interval at which a data plane sends each peer something, if only an empty message.
-pub const DATA_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(20);
-/// The same for the control plane, which no commit waits for.
-pub const CONTROL_KEEPALIVE_INTERVAL: Duration = TICK;
-/// The shortest silence after which a peer is suspected, in keepalive intervals.
-pub const MIN_TIMEOUT_INTERVALS: u32 = 5;
-/// The longest, which also applies to a silent replica on a node that is not silent.
+
+/// How one plane watches the peers that it shares a group with.
+#[derive(Clone, Copy)]
+pub struct PeerTiming {
+    /// The longest time in which it sends a peer nothing, not even an empty message.
+    pub keepalive_interval: Duration,
+    /// The shortest silence after which a peer is suspected.
+    pub min_timeout: Duration,
+    /// The excess of its quorum delay from which a node is slow.
+    pub slow_margin: Duration,
+}
+
+pub const DATA_TIMING: PeerTiming = PeerTiming {
+    keepalive_interval: Duration::from_millis(20),
+    min_timeout: Duration::from_millis(50),
+    slow_margin: Duration::from_millis(25),
+};
+/// No commit waits for the control plane.
+pub const CONTROL_TIMING: PeerTiming = PeerTiming {
+    keepalive_interval: TICK,
+    min_timeout: Duration::from_millis(250),
+    slow_margin: Duration::from_millis(100),
+};
+/// A peer is suspected after this many times the longest recent silence.
+pub const SILENCE_FACTOR: u32 = 3;
+/// The longest timeout, which also applies to a silent replica on a node that is not silent.
 pub const MAX_TIMEOUT_TICKS: u32 = 10;
 pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
 /// The longest that a replica with slow syncs waits for the result of its vote.
 pub const MAX_VOTE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A leader whose round trip exceeds twice that of a quorum by this steps down, once the excess has
-/// been over half of it for `STABLE_TICKS`. Half of it suffices once the round trip has risen for that long.
-/// The leader gets the leadership back within half of this margin.
-pub const SLOW_LEADER_MARGIN: Duration = Duration::from_millis(250);
-/// A round trip is rising while it gains more than this within every two heartbeats.
-pub const MIN_ROUND_TRIP_RISE: Duration = Duration::from_millis(2);
+/// No load of a leader's own adds this much to its round trips, since heartbeats overtake entries.
+pub const SEVERE_DELAY: Duration = Duration::from_millis(250);
 /// A node whose links were too narrow to lead gets no leadership back for this long, which is 30 s.
 pub const NARROW_LINKS_TICKS: u32 = 600;
-/// A report of congested appends lasts for this long. It is repeated with each ping of their link.
+/// A report of a saturated link or of congested appends lasts for this long. It is repeated with each ping of their link.
 pub const CONGESTION_TICKS: u32 = 3;
 /// The longest round trip, in heartbeats, at which a follower can count as caught up.
 pub const MAX_ROUND_TRIP_HEARTBEATS: usize = 10;

@@ -121,8 +121,18 @@ pub(crate) struct Routes {
     outgoing: Vec<Output>,
     /// The nodes that this plane may have lost messages to or from.
     losses: Vec<NodeId>,
-    /// The groups and followers whose appends were congested at their link's latest ping.
-    congested_appends: Vec<(GroupId, NodeId)>,
+    congestion: Congestion,
+}
+
+/// What a backlog on the links means for the replicas.
+#[derive(Debug, Default)]
+pub struct Congestion {
+    /// The nodes whose links have run out of credit, so that their round trips include this node's load.
+    pub saturated_links: Vec<NodeId>,
+    /// The nodes whose chunks have arrived. Their keepalives may be behind further ones.
+    pub chunk_senders: Vec<NodeId>,
+    /// The groups and followers whose appends have waited long.
+    pub appends: Vec<(GroupId, NodeId)>,
 }
 
 impl Routes {
@@ -138,7 +148,7 @@ impl Routes {
             clock: RunningClock::new(PING_INTERVAL, now),
             outgoing: Vec::new(),
             losses: Vec::new(),
-            congested_appends: Vec::new(),
+            congestion: Congestion::default(),
         }
     }
 
@@ -199,14 +209,19 @@ impl Routes {
                 None
             }
             Input::PeerDisconnected { node } => {
-                let now = self.clock.running_time();
-                if self.get_monitor(node).suspect(now) {
-                    self.record_connection_loss(node);
-                    self.report_transit_loss(node);
-                }
+                self.suspect_link(node);
                 Some(input)
             }
             input => Some(input),
+        }
+    }
+
+    /// Avoids the link to `node` until it answers a ping.
+    pub fn suspect_link(&mut self, node: NodeId) {
+        let now = self.clock.running_time();
+        if node != self.node && self.get_monitor(node).suspect(now) {
+            self.record_connection_loss(node);
+            self.report_transit_loss(node);
         }
     }
 
@@ -236,6 +251,7 @@ impl Routes {
             }
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
             RoutingMessage::Chunk(chunk) => {
+                self.congestion.chunk_senders.push(from);
                 let (plane, message) = self.get_link(from).0.reassembly.add_chunk(now, chunk)?;
                 if plane == self.plane {
                     return self.handle_input(Input::Peer { from, message });
@@ -351,7 +367,10 @@ impl Routes {
                 pings.push(*node);
                 let groups =
                     link.review_queue(now, topology, |group| get_leader(group) == Some(self.node));
-                self.congested_appends.extend(groups.into_iter().map(|group| (group, *node)));
+                self.congestion.appends.extend(groups.into_iter().map(|group| (group, *node)));
+                if std::mem::take(&mut link.queue.has_lacked_credit) {
+                    self.congestion.saturated_links.push(*node);
+                }
                 link.queue.send_periodic_marker(now, &mut self.outgoing);
             }
         }
@@ -366,9 +385,9 @@ impl Routes {
         std::mem::take(&mut self.losses)
     }
 
-    /// Returns each group and follower whose appends are congested. Call it after [`Self::poll`].
-    pub fn take_congested_appends(&mut self) -> Vec<(GroupId, NodeId)> {
-        std::mem::take(&mut self.congested_appends)
+    /// Call it after [`Self::poll`].
+    pub fn take_congested_appends(&mut self) -> Congestion {
+        std::mem::take(&mut self.congestion)
     }
 
     /// Returns a node whose link has had no congestion, if that of `peer` has.

@@ -58,13 +58,15 @@ pub struct SendQueue {
     window: CreditWindow,
     queue: ChunkQueue<Channel, Queued>,
     last_message_id: u64,
+    /// A message has had to wait for credit since this was last cleared.
+    pub has_lacked_credit: bool,
 }
 
 impl SendQueue {
     /// `seed` must differ at every start of the process, so that no chunk joins an earlier message.
     pub fn new(peer: NodeId, plane: PlaneKind, seed: u64) -> Self {
         let (window, queue) = Default::default();
-        Self { peer, plane, window, queue, last_message_id: seed }
+        Self { peer, plane, window, queue, last_message_id: seed, has_lacked_credit: false }
     }
 
     /// Returns whether a message is queued or unacknowledged.
@@ -124,6 +126,7 @@ impl SendQueue {
             });
             self.send_urgent_marker(now, outputs);
         }
+        self.has_lacked_credit |= !self.queue.is_empty();
     }
 
     fn build_output(&self, message: RoutingMessage) -> Output {

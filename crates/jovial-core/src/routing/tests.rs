@@ -402,7 +402,7 @@ fn answer_forwarded_control_request_when_its_link_closes() {
 fn answer_forwarded_data_request_when_its_link_closes() {
     let (config, partition) = (NodeConfig::new(NodeId(4), 1), GroupId::FIRST_PARTITION);
     let mut plane = DataPlane::new(&config, NOW, RestoredState::default(), build_topology(4, 1));
-    let response = PartitionResponse::IsLeader { term: 1 };
+    let response = PartitionResponse::IsLeader { term: 1, failed_node: None };
     let message = PeerMessage::Data(DataMessage::Response { partition, response });
     plane.handle_input(NOW, Input::Peer { from: NodeId(1), message }, &mut Vec::new());
     let request = DataRequest::ListHolds { partition, collections: Vec::new(), after: None };

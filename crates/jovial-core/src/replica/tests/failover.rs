@@ -7,6 +7,8 @@ use super::cluster::{Cluster, GROUP};
 const ROUND_TRIP_MILLIS: u32 = 22;
 /// A pre-vote, a vote and the first entry.
 const ELECTION_MILLIS: u32 = 3 * ROUND_TRIP_MILLIS;
+/// The failure detectors forget the step in the round trip meanwhile.
+const SETTLING_MILLIS: u32 = 4000;
 
 /// Pauses node 1, and returns the milliseconds until another node is ready to lead.
 fn measure_failover(cluster: &mut Cluster) -> u32 {
@@ -24,9 +26,9 @@ fn replace_frozen_leader_after_shortest_timeout() {
         (0..100).step_by(7).flat_map(|it| [(&[1, 2, 3][..], it), (&[1, 2, 3, 4, 5], it)])
     {
         let mut cluster = Cluster::start_distant(voters);
-        cluster.run_for(phase_millis);
+        cluster.run_for(SETTLING_MILLIS + phase_millis);
         let millis = measure_failover(&mut cluster);
-        assert!(millis <= 120 + ELECTION_MILLIS, "millis={millis}, phase_millis={phase_millis}");
+        assert!(millis <= 75 + ELECTION_MILLIS, "millis={millis}, phase_millis={phase_millis}");
         assert!(!cluster.nodes[&2].host.is_reachable(NodeId(1)));
     }
 }
@@ -35,11 +37,11 @@ fn replace_frozen_leader_after_shortest_timeout() {
 fn replace_frozen_leader_whichever_follower_has_its_last_entry() {
     for lagging in [2, 3] {
         let mut cluster = Cluster::start_distant(&[1, 2, 3]);
-        cluster.run_for(10);
+        cluster.run_for(SETTLING_MILLIS + 10);
         cluster.propose("last");
         cluster.network.retain(|(from, to, _)| (*from, *to) != (1, lagging));
         let millis = measure_failover(&mut cluster);
-        assert!(millis <= 120 + ELECTION_MILLIS, "millis={millis}, lagging={lagging}");
+        assert!(millis <= 75 + ELECTION_MILLIS, "millis={millis}, lagging={lagging}");
         assert_eq!(cluster.nodes[&lagging].commands, ["last"]);
     }
 }
@@ -87,7 +89,7 @@ fn suspect_nobody_after_own_pause() {
 fn tolerate_leader_that_stalls_regularly() {
     let mut cluster = Cluster::start_distant(&[1, 2, 3]);
     let term = cluster.get_status(1).term;
-    for stall_millis in [60].into_iter().chain([110, 180].into_iter().cycle().take(40)) {
+    for stall_millis in [40].into_iter().chain([110, 180].into_iter().cycle().take(40)) {
         cluster.paused = vec![1];
         cluster.run_for(stall_millis);
         cluster.paused.clear();

@@ -1,6 +1,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use jovial_types::NodeId;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Cluster, GROUP};
 use crate::replica::ReplicaMessage;
@@ -99,8 +101,8 @@ fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
 fn replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     let mut slow = SlowNode::start(&mut cluster, 1, 0);
-    while slow.delay_millis < 75 {
-        assert!(slow.delay_millis > 60 || cluster.get_node(1).is_ready);
+    while slow.delay_millis < 15 {
+        assert!(slow.delay_millis > 12 || cluster.get_node(1).is_ready);
         slow.delay_millis += 1;
         slow.run_for(&mut cluster, 40);
     }
@@ -136,9 +138,9 @@ fn change_leader_at_most_once_at_any_distance_of_its_zone() {
         (&[1, 2, 3, 4, 5], &[1, 4]),
         (&[1, 2, 3, 4, 5], &[1, 5]),
     ] {
-        for delay_millis in [50, 70, 120, 130, 160, 225, 260] {
+        for delay_millis in [5, 10, 12, 15, 20, 50, 70, 120, 130, 160, 225, 260] {
             let mut cluster = Cluster::start(voters);
-            let expected_term = cluster.get_status(3).term + u64::from(delay_millis > 125);
+            let expected_term = cluster.get_status(3).term + u64::from(delay_millis > 12);
             SlowNode::start_zone(&mut cluster, zone, delay_millis).run_for(&mut cluster, 20_000);
             assert_eq!(
                 cluster.get_status(3).term,
@@ -182,7 +184,7 @@ fn keep_leadership_from_distant_voter_whose_round_trip_falls_briefly() {
     let mut slow = SlowNode::start(&mut cluster, 1, 140);
     slow.run_for(&mut cluster, 5000);
     assert_eq!(cluster.get_status(2).term, expected_term);
-    for (delay_millis, duration_millis) in [(80, 3000), (45, 1000)].repeat(5) {
+    for (delay_millis, duration_millis) in [(80, 3000), (5, 1000)].repeat(5) {
         slow.delay_millis = delay_millis;
         slow.run_for(&mut cluster, duration_millis);
     }
@@ -193,17 +195,61 @@ fn keep_leadership_from_distant_voter_whose_round_trip_falls_briefly() {
 }
 
 #[test]
-fn keep_leader_whose_round_trip_rises_in_bursts() {
-    let mut cluster = Cluster::start(&[1, 2, 3]);
-    let term = cluster.get_status(1).term;
-    for _ in 0..10 {
-        let mut slow = SlowNode::start(&mut cluster, 1, 225);
-        while slow.delay_millis > 0 {
-            slow.delay_millis -= 1;
-            slow.run_for(&mut cluster, 10);
+fn stop_returning_leadership_to_voter_whose_round_trip_rises_in_bursts() {
+    for (pause_millis, expected_election_count) in [(0, 1), (5000, 3)] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let expected_term = cluster.get_status(1).term + expected_election_count;
+        for _ in 0..10 {
+            let mut slow = SlowNode::start(&mut cluster, 1, 225);
+            while slow.delay_millis > 0 {
+                slow.delay_millis -= 1;
+                slow.run_for(&mut cluster, 10);
+            }
+            slow.run_for(&mut cluster, pause_millis);
         }
+        assert_eq!(cluster.get_status(1).term, expected_term, "pause_millis={pause_millis}");
     }
-    assert_eq!((cluster.find_leader(), cluster.get_status(1).term), (Some(1), term));
+}
+
+/// Runs for about `millis`, in which each of `nodes` alternately runs for 3 ms and waits for up to `max_wait_millis`.
+fn starve_nodes(cluster: &mut Cluster, nodes: &[u32], max_wait_millis: u32, millis: u32) {
+    let random = &mut ChaCha8Rng::seed_from_u64(u64::from(max_wait_millis));
+    let mut resume_times = BTreeMap::from_iter(nodes.iter().map(|node| (*node, 0)));
+    for now in 0..millis {
+        for resume_time in resume_times.values_mut().filter(|it| now >= **it + 3) {
+            *resume_time = now + random.random_range(max_wait_millis / 2..=max_wait_millis);
+        }
+        cluster.paused = resume_times.iter().filter(|it| now < *it.1).map(|it| *it.0).collect();
+        cluster.run_for(1);
+    }
+    cluster.paused.clear();
+}
+
+#[test]
+fn keep_leadership_from_starved_node_until_it_recovers() {
+    for max_wait_millis in [80, 200, 400] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let expected_term = cluster.get_status(1).term + 1;
+        for millis in [1000, 20_000] {
+            starve_nodes(&mut cluster, &[1], max_wait_millis, millis);
+            let status = cluster.get_status(2);
+            assert!(status.leader > Some(NodeId(1)), "max_wait_millis={max_wait_millis}");
+            assert_eq!(status.term, expected_term, "max_wait_millis={max_wait_millis}");
+        }
+        cluster.run_for(4000);
+        assert_eq!(cluster.find_leader(), Some(1), "max_wait_millis={max_wait_millis}");
+    }
+}
+
+#[test]
+fn keep_leader_while_all_nodes_are_starved() {
+    for max_wait_millis in [20, 45, 80, 200, 400] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let term = cluster.get_status(1).term;
+        starve_nodes(&mut cluster, &[1, 2, 3], max_wait_millis, 30_000);
+        cluster.run_for(1000);
+        assert_eq!(cluster.get_status(2).term, term, "max_wait_millis={max_wait_millis}");
+    }
 }
 
 #[test]
