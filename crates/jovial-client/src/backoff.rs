@@ -31,7 +31,7 @@ impl Backoff {
         self.started_at.elapsed()
     }
 
-    fn get_delay(&self) -> Duration {
+    pub fn get_delay(&self) -> Duration {
         (self.elapsed() / 8).min(MAX_DELAY).max(self.min_delay)
     }
 

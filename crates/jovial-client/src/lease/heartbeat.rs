@@ -16,15 +16,18 @@ use tokio_util::sync::CancellationToken;
 
 use super::{LeaseRecord, LeaseState};
 use crate::Client;
-use crate::backoff::add_jitter;
+use crate::backoff::{Backoff, add_jitter};
 use crate::client::Counters;
 use crate::clock::TimelineClock;
 use crate::retry::Effect;
 use crate::transport::{Call, Router, extract_response};
 
 const RENEWALS_PER_DURATION: u32 = 5;
+/// A rejected renewal is retried at most this often in a lease's duration. Every process has one, so
+/// quicker retries would load an authority that has just been elected.
+const RETRIES_PER_DURATION: u32 = 40;
 const RESETS_PER_WATCHDOG_TIMEOUT: u32 = 4;
-/// The least time between renewals, which applies while a lease token has run out.
+/// The least time between renewals, which applies from when one fails or a lease token runs out.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much older than its answer a renewal can be, which shortens `valid_until`.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,7 +74,10 @@ impl AuthorityLane {
         request: AuthorityRequest,
         deadline: Instant,
     ) -> Result<ControlResponse> {
-        let call = Call::new(GroupId::AUTHORITY, effect, deadline);
+        self.send_call(Call::new(GroupId::AUTHORITY, effect, deadline), request).await
+    }
+
+    async fn send_call(&self, call: Call, request: AuthorityRequest) -> Result<ControlResponse> {
         let is_new_lease = matches!(request, AuthorityRequest::OpenLease { .. });
         let request = ControlRequest::Authority(request);
         // A lease that was granted must outlive the loss of its connections to other clients.
@@ -256,6 +262,7 @@ impl Heartbeat {
     async fn renew_until_fenced(&self, opened_at: Instant) {
         let mut renewal_at = opened_at + self.draw_interval();
         let (mut suspended_at, mut is_failure_reported) = (None, false);
+        let mut backoff = None;
         loop {
             tokio::select! {
                 () = tokio::time::sleep_until(renewal_at.min(self.get_first_expiry())) => {}
@@ -289,7 +296,10 @@ impl Heartbeat {
                 Err(error) => tracing::debug!(%lease, %error, "renewal failed"),
                 Ok(()) => is_failure_reported = false,
             }
-            tokio::time::sleep_until(sent_at + MIN_RENEWAL_INTERVAL).await;
+            let is_due = renewal_at.min(self.get_first_expiry()) <= Instant::now();
+            backoff = is_due.then(|| backoff.unwrap_or_else(|| Backoff::new(MIN_RENEWAL_INTERVAL)));
+            let interval = backoff.as_ref().map_or(MIN_RENEWAL_INTERVAL, Backoff::get_delay);
+            tokio::time::sleep_until(sent_at + interval).await;
         }
         self.end_all(LeaseState::Fenced);
     }
@@ -322,7 +332,10 @@ impl Heartbeat {
         self.counters.heartbeats.fetch_add(1, Ordering::Relaxed);
         let number = self.last_renewal_number.fetch_add(1, Ordering::Relaxed) + 1;
         let request = AuthorityRequest::RenewLease { lease: self.record.id, number };
-        let response = self.lane.call(Effect::Query, request, sent_at + RENEWAL_TIMEOUT).await?;
+        let mut call = Call::new(GroupId::AUTHORITY, Effect::Query, sent_at + RENEWAL_TIMEOUT);
+        call.min_retry_delay =
+            Some((self.duration / RETRIES_PER_DURATION).min(RENEWAL_TIMEOUT / 8));
+        let response = self.lane.send_call(call, request).await?;
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         self.clock.record_sample(grant.present, sent_at);
         let adopt = |record: &LeaseRecord, lease_token: LeaseToken| {

@@ -18,14 +18,15 @@ use super::monitor::Expectation;
 use super::outage::RetryPermit;
 use super::policy::{Affinity, Destination};
 use super::response_check::check_response;
+use super::suspicion::Suspicion;
 use super::{Call, Failure, Link, OverloadPolicy, Reply, Router};
 use crate::backoff::Backoff;
 use crate::credits::{Credit, Flow};
 use crate::operator::name_group;
 use crate::retry::{AttemptState, Effect, Step};
 
-/// A gateway's service is checked each time that a reply is late by this much more.
-const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// A late reply has its gateway's service checked at doubling intervals, up to this one.
+const MAX_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// A refusal with a longer retry-after is for a quota or a full disk.
 const MAX_BRIEF_RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -94,7 +95,7 @@ impl Router {
             call,
             destination,
             state: AttemptState::new(call.effect, call.overload_budget),
-            backoff: Backoff::default(),
+            backoff: call.min_retry_delay.map_or_else(Backoff::default, Backoff::new),
             rejecters: Vec::new(),
             abandoned: Vec::new(),
             permit: None,
@@ -109,7 +110,7 @@ impl Router {
         let result =
             tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
         result.unwrap_or_else(|_| {
-            // The timeout may be shorter than `SERVICE_CHECK_DELAY`.
+            // The timeout may be shorter than the link's reply timeout.
             sends.awaited.as_ref().inspect(|link| link.check_service());
             let mut error = sends.state.get_timeout_error(&sends.describe_wait());
             if error.kind == ErrorKind::Unavailable && self.is_at_connection_limit() {
@@ -241,32 +242,30 @@ impl Sends<'_> {
     }
 
     /// Returns the reply to this send, or an outcome from an abandoned one. Returns `None` if the
-    /// connection closes or the gateway is abandoned.
+    /// connection closes or the gateway is suspected.
     async fn receive_reply(
         &mut self,
         node: NodeId,
         link: &Link,
         mut receiver: oneshot::Receiver<Reply>,
     ) -> Option<Reply> {
-        let (max_wait, router) = (self.call.max_wait, self.router);
-        // The copy of a large request or reply would add to the load of the slow links.
         let is_small_write = self.destination.affinity == Affinity::Follower;
-        let watch_delay = async {
-            tokio::time::sleep(max_wait + SERVICE_CHECK_DELAY).await;
+        let min_suspicion = if is_small_write { Suspicion::Slow } else { Suspicion::Failed };
+        let check_while_late = async {
+            let mut delay = link.get_reply_timeout();
+            tokio::time::sleep(self.call.max_wait + delay).await;
             loop {
                 link.check_service();
-                tokio::time::sleep(SERVICE_CHECK_DELAY).await;
-                if is_small_write && router.has_replaced_slow_gateway(node, link) {
-                    break;
-                }
+                delay = (2 * delay).min(MAX_CHECK_DELAY);
+                tokio::time::sleep(delay).await;
             }
         };
         tokio::select! {
             biased;
             reply = &mut receiver => return reply.ok(),
             outcome = receive_outcome(&mut self.abandoned) => return Some(outcome),
-            () = link.wait_until_abandoned() => {}
-            () = watch_delay => {}
+            () = link.wait_for_suspicion(min_suspicion) => {}
+            () = check_while_late => {}
         }
         self.abandoned.push((node, receiver));
         None

@@ -40,6 +40,8 @@ pub(crate) struct Call {
     /// How long refusals for load are retried.
     pub overload_budget: Duration,
     pub policy: OverloadPolicy,
+    /// Set if the call need not be retried as soon as others are.
+    pub min_retry_delay: Option<Duration>,
     pub tenant_hash: u64,
 }
 
@@ -47,7 +49,16 @@ impl Call {
     pub fn new(group: GroupId, effect: Effect, deadline: Instant) -> Self {
         let overload_budget = deadline.saturating_duration_since(Instant::now());
         let (max_wait, policy) = (Duration::ZERO, OverloadPolicy::Persist);
-        Self { group, effect, deadline, max_wait, overload_budget, policy, tenant_hash: 0 }
+        Self {
+            group,
+            effect,
+            deadline,
+            max_wait,
+            overload_budget,
+            policy,
+            min_retry_delay: None,
+            tenant_hash: 0,
+        }
     }
 
     /// A write is not retried in the second half of its timeout, where a refusal could become an unknown outcome.

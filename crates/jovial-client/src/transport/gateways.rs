@@ -1,4 +1,7 @@
 //! The task that keeps a router connected to its gateways, and tells calls when to leave one.
+//!
+//! A handshake costs a node as much as tens of requests, so only this task dials nodes, and after the
+//! start one at a time. A late node keeps its connection, and is not replaced while another works.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -7,23 +10,30 @@ use jovial_proto::control::{NodeState, Topology};
 use jovial_types::NodeId;
 use tokio::time::Instant;
 
-use super::link::{Fault, LinkStatus};
+use super::link::LinkStatus;
+use super::monitor::MIN_PING_TIMEOUT;
 use super::router::MAX_HINT_AGE;
-use super::selection::{self, Candidate, HANDSHAKE_STAGGER, Phase, Plan};
+use super::selection::{self, Candidate, Phase, Plan};
+use super::suspicion::{self, ProbeKind, Suspicion};
 use super::{Dialer, Link, Router};
 use crate::backoff::{Backoff, add_jitter};
 
-/// While no gateway works, failed nodes are tried at least this far apart.
+/// The shortest interval between dials, in timeouts of a ping, which grow with the load of the nodes.
+const PING_TIMEOUTS_PER_DIAL: u32 = 8;
+/// While a gateway works, the interval doubles up to this one.
+const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(5);
+/// While none works, each node that is open or opening multiplies the interval by this, since it makes
+/// a common cause more likely. The limit is higher if nodes respond, and so pay for each handshake.
+const SEARCH_INTERVAL_FACTOR: u32 = 3;
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_SILENT_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// While none works, nodes that refuse connections are tried `gateway_count` times in at least this interval.
 const MIN_OUTAGE_RETRY_INTERVAL: Duration = Duration::from_millis(30);
-/// Otherwise they are tried at this fraction of the fault's duration, within the bounds.
-const RETRY_INTERVAL_DIVISOR: u32 = 64;
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Other nodes are measured at doubling intervals, within these bounds.
 const MIN_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(60);
-/// A node is slow if the check of its service takes this many times as long as another's.
-const SLOW_SERVICE_RATIO: u32 = 4;
+/// How often a connection that is no longer needed is checked for pending requests.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A node that takes this client's requests.
 #[derive(Clone)]
@@ -32,6 +42,8 @@ pub(crate) struct Gateway {
     pub link: Arc<Link>,
     /// Gateways that are equally near have the same tier. Lower is nearer.
     pub tier: u32,
+    /// Calls prefer such a gateway to an equally near one.
+    pub is_steady: bool,
 }
 
 /// A node's link, and its status at the start of a step.
@@ -41,37 +53,71 @@ struct Peer {
     status: LinkStatus,
 }
 
+/// Spaces dials at doubling intervals.
+#[derive(Default)]
+struct DialPacer {
+    interval: Duration,
+    due_at: Option<Instant>,
+}
+
+impl DialPacer {
+    /// Dials `peer` if that is due. Returns when to call again.
+    fn dial(&mut self, now: Instant, peer: &Peer, bounds: (Duration, Duration)) -> Instant {
+        if self.due_at.take_if(|due_at| now >= *due_at).is_some() {
+            peer.link.connect();
+        }
+        *self.due_at.get_or_insert_with(|| {
+            self.interval = (2 * self.interval).max(bounds.0).min(bounds.1);
+            now + add_jitter(self.interval)
+        })
+    }
+}
+
+/// The search for a node that works, while no connected one does.
+struct Search {
+    backoff: Backoff,
+    /// The latest dial, or the start of the search.
+    dialed_at: Instant,
+    dialed_node: Option<NodeId>,
+    /// The random factor of the next interval.
+    jitter: f64,
+}
+
+fn draw_jitter() -> f64 {
+    add_jitter(Duration::from_secs(1)).as_secs_f64()
+}
+
 pub(super) struct GatewaySelector {
     gateway_count: usize,
     /// Decides this client's priority for each node.
     seed: u64,
     /// Whether it looks for nearer nodes. Otherwise it relies on distances that it was given.
     is_measuring: bool,
-    needs_survey: bool,
-    /// Set while no gateway works.
-    outage: Option<Backoff>,
-    /// When the latest outage ended. It was probably the cause of all earlier failures.
+    is_starting: bool,
+    search: Option<Search>,
+    /// When a node responded after none had. The outage was probably the cause of all earlier failures.
     recovered_at: Option<Instant>,
-    next_retry_at: Instant,
+    had_response: bool,
+    members: Vec<NodeId>,
+    member_pacer: DialPacer,
+    exploration_pacer: DialPacer,
     next_refresh_at: Instant,
-    next_exploration_at: Instant,
-    exploration_interval: Duration,
 }
 
 impl GatewaySelector {
     pub fn new(gateway_count: usize, seed: u64, is_measuring: bool) -> Self {
-        let now = Instant::now();
         Self {
             gateway_count,
             seed,
             is_measuring,
-            needs_survey: is_measuring,
-            outage: None,
+            is_starting: true,
+            search: None,
             recovered_at: None,
-            next_retry_at: now,
-            next_refresh_at: now + add_jitter(MAX_HINT_AGE),
-            next_exploration_at: now + add_jitter(MIN_EXPLORATION_INTERVAL),
-            exploration_interval: MIN_EXPLORATION_INTERVAL,
+            had_response: true,
+            members: Vec::new(),
+            member_pacer: DialPacer::default(),
+            exploration_pacer: DialPacer::default(),
+            next_refresh_at: Instant::now() + add_jitter(MAX_HINT_AGE),
         }
     }
 
@@ -92,53 +138,58 @@ impl GatewaySelector {
         }
         let describe =
             |(node, link): (NodeId, Arc<Link>)| Peer { node, status: link.get_status(), link };
-        let mut peers: Vec<_> = links.into_iter().map(describe).collect();
-        mark_slow_peers(&mut peers);
-        let has_healthy_peer = peers.iter().any(|peer| peer.status.is_healthy());
-        if !has_healthy_peer {
-            self.outage.get_or_insert_with(|| Backoff::new(MIN_OUTAGE_RETRY_INTERVAL));
-        } else if self.outage.take().is_some() {
+        let peers: Vec<_> = links.into_iter().map(describe).collect();
+        let has_response = peers.iter().any(|peer| peer.status.is_responsive());
+        if !std::mem::replace(&mut self.had_response, has_response) && has_response {
             self.recovered_at = Some(now);
         }
-        let mut candidates = self.list_candidates(&topology, &peers);
-        if std::mem::take(&mut self.needs_survey) {
-            for index in selection::plan_survey(&candidates) {
-                peers[index].link.connect();
-                candidates[index].phase = Phase::Connecting { since: now };
-            }
+        let candidates = self.list_candidates(&topology, &peers);
+        let plan = selection::plan_connections(&candidates, self.gateway_count);
+        if std::mem::take(&mut self.is_starting) {
+            let dials =
+                if self.is_measuring { selection::plan_survey(&candidates) } else { plan.members };
+            dials.into_iter().for_each(|index| peers[index].link.connect());
+            return Some(now);
         }
-        let plan = selection::plan_connections(&candidates, self.gateway_count, now);
-        let gateways = self.list_gateways(&plan, &peers);
-        let mut is_settled = plan.dials.is_empty() && router.close_idle_seeds();
-        let is_gateway = |node: NodeId| gateways.iter().any(|gateway| gateway.node == node);
-        let mut faulty_count = 0;
-        for (rank, &(index, _)) in plan.ranking.iter().enumerate() {
-            let Peer { node, link, status } = &peers[index];
-            faulty_count += usize::from(status.phase == Phase::Open && status.fault.is_some());
-            let is_needed = is_gateway(*node)
-                || rank < plan.retained_count && faulty_count < self.gateway_count;
-            is_settled &= match status.phase {
-                Phase::Closed => true,
-                Phase::Connecting { .. } => status.fault.is_some(),
-                Phase::Open => is_needed || link.close_if_idle(),
-            };
+        let comparison =
+            suspicion::compare_nodes(&Vec::from_iter(peers.iter().map(|it| it.status.probes)));
+        for &(index, kind) in &comparison.requests {
+            peers[index].link.request_probe(kind);
         }
-        let is_abandoned = |peer: &&Peer| {
-            peer.status.phase == Phase::Open
-                && !is_gateway(peer.node)
-                && has_proven_standby(&peer.status, &gateways)
-        };
-        let abandoned: Vec<_> = peers.iter().filter(is_abandoned).map(|peer| peer.node).collect();
+
+        let gateways = self.choose_gateways(&candidates, &plan, &peers, &comparison.suspicions);
         let is_closed = |gateway: &Gateway| !gateway.link.is_connected();
         let has_lost_gateway = router.list_gateways().iter().any(is_closed);
-        router.publish_gateways(gateways, &abandoned);
-        plan.dials.iter().for_each(|index| peers[*index].link.connect());
-        let retry_at = self.retry_failed_nodes(now, &plan, &peers);
-        let exploration_at = plan
-            .exploration
-            .filter(|_| self.is_measuring)
-            .map(|index| self.explore_node(now, &peers[index]));
-        if has_lost_gateway || !plan.retries.is_empty() && !has_healthy_peer {
+        let build_gateway = |index: &usize| Gateway {
+            node: peers[*index].node,
+            link: peers[*index].link.clone(),
+            tier: plan.ranking.iter().find(|it| it.0 == *index).map_or(0, |it| it.1),
+            is_steady: peers[*index].status.is_steady(),
+        };
+        router.publish_gateways(gateways.iter().map(build_gateway).collect());
+        let searched_node = self.search.as_ref().and_then(|search| search.dialed_node);
+        let mut is_settled = router.close_idle_seeds();
+        for (index, Peer { node, link, status }) in peers.iter().enumerate() {
+            // A call that leaves a node must find another.
+            let is_left = !gateways.is_empty() && !gateways.contains(&index);
+            link.set_suspicion(if is_left {
+                comparison.suspicions[index]
+            } else {
+                Suspicion::None
+            });
+            let is_needed = gateways.contains(&index)
+                || plan.members.contains(&index)
+                || searched_node == Some(*node);
+            is_settled &= status.phase != Phase::Open || is_needed || link.close_if_idle();
+        }
+
+        let dial_at = if comparison.is_outage {
+            self.search_for_gateway(now, selection::plan_search(&candidates, &plan), &peers)
+        } else {
+            self.search = None;
+            self.improve_gateways(now, &plan, &peers)
+        };
+        if has_lost_gateway || !has_response {
             // The nodes may have been replaced, or have other addresses now.
             router.schedule_refresh();
         }
@@ -147,8 +198,9 @@ impl GatewaySelector {
             self.next_refresh_at = now + add_jitter(MAX_HINT_AGE);
             router.refresh_old_hints();
         }
-        let check_at = (!is_settled).then(|| now + HANDSHAKE_STAGGER);
-        [retry_at, exploration_at, check_at, Some(self.next_refresh_at)].into_iter().flatten().min()
+        let close_at = (!is_settled).then(|| now + IDLE_CHECK_INTERVAL);
+        let recheck_at = comparison.recheck_delay.map(|delay| now + delay);
+        [dial_at, close_at, recheck_at, Some(self.next_refresh_at)].into_iter().flatten().min()
     }
 
     fn list_candidates<'a>(&self, topology: &'a Topology, peers: &[Peer]) -> Vec<Candidate<'a>> {
@@ -160,90 +212,98 @@ impl GatewaySelector {
                     zone: &entry.zone,
                     priority: mix_bits(self.seed ^ u64::from(node.0)),
                     is_draining: entry.state != NodeState::Active,
-                    round_trip: status.round_trip,
+                    distance: status.distance.clone(),
                     phase: status.phase,
-                    has_failed: status.fault.is_some() && !is_outdated,
+                    has_failed: status.has_failed && !is_outdated,
                     attempted_at: status.attempted_at,
                 }
             };
         topology.nodes.iter().zip(peers).map(build_candidate).collect()
     }
 
-    /// Returns the best healthy nodes. If there is none, returns those that at least respond.
-    fn list_gateways(&self, plan: &Plan, peers: &[Peer]) -> Vec<Gateway> {
-        let list = |is_usable: fn(&LinkStatus) -> bool| -> Vec<_> {
-            let ranking = plan.ranking.iter().map(|(index, tier)| (&peers[*index], *tier));
-            let usable =
-                ranking.filter(|(peer, _)| is_usable(&peer.status)).take(self.gateway_count);
-            usable
-                .map(|(peer, tier)| Gateway { node: peer.node, link: peer.link.clone(), tier })
-                .collect()
+    /// Returns the best nodes that are not suspected. If none of those responds, returns the best that do.
+    fn choose_gateways(
+        &self,
+        candidates: &[Candidate],
+        plan: &Plan,
+        peers: &[Peer],
+        suspicions: &[Suspicion],
+    ) -> Vec<usize> {
+        let take_best = |is_usable: &dyn Fn(&usize) -> bool| {
+            let indexes = plan.ranking.iter().map(|(index, _)| *index).filter(is_usable);
+            selection::take_members(candidates, indexes, self.gateway_count)
         };
-        let healthy = list(LinkStatus::is_healthy);
-        if healthy.is_empty() { list(LinkStatus::is_responsive) } else { healthy }
+        let is_responsive = |index: &usize| peers[*index].status.is_responsive();
+        let trusted = take_best(&|index| {
+            candidates[*index].phase == Phase::Open && suspicions[*index] == Suspicion::None
+        });
+        if trusted.iter().any(is_responsive) { trusted } else { take_best(&is_responsive) }
     }
 
-    /// Returns when the next retry is due, if one is needed.
-    fn retry_failed_nodes(&mut self, now: Instant, plan: &Plan, peers: &[Peer]) -> Option<Instant> {
-        let get_fault_duration = |index: &usize| Some(now - peers[*index].status.fault?.1);
-        let duration = plan.retries.iter().filter_map(get_fault_duration).min()?;
-        let is_outage = !peers.iter().any(|peer| peer.status.is_responsive());
-        let (count, interval) = match self.outage.as_ref().filter(|_| is_outage) {
-            Some(backoff) => (self.gateway_count, backoff.draw_delay()),
-            None => {
-                let interval = duration / RETRY_INTERVAL_DIVISOR;
-                (1, add_jitter(interval.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL)))
-            }
-        };
-        if now >= self.next_retry_at {
-            plan.retries.iter().take(count).for_each(|index| peers[*index].link.connect());
-            self.next_retry_at = now + interval;
+    /// Fills a vacancy, returns to a failed node, or measures another. Returns when to call again.
+    fn improve_gateways(&mut self, now: Instant, plan: &Plan, peers: &[Peer]) -> Option<Instant> {
+        let previous_members = std::mem::replace(
+            &mut self.members,
+            Vec::from_iter(plan.members.iter().map(|it| peers[*it].node)),
+        );
+        let has_lost_member =
+            |peer: &Peer| peer.status.has_failed && previous_members.contains(&peer.node);
+        if plan.dial.is_none() || peers.iter().any(has_lost_member) {
+            self.member_pacer = DialPacer::default();
         }
-        self.next_retry_at = self.next_retry_at.min(now + interval * 2);
-        Some(self.next_retry_at)
+        let bounds = (get_min_dial_interval(peers), MAX_DIAL_INTERVAL);
+        let dial_at = plan.dial.map(|index| self.member_pacer.dial(now, &peers[index], bounds));
+        let bounds = (MIN_EXPLORATION_INTERVAL, MAX_EXPLORATION_INTERVAL);
+        let exploration = plan.exploration.filter(|_| self.is_measuring);
+        let exploration_at =
+            exploration.map(|index| self.exploration_pacer.dial(now, &peers[index], bounds));
+        dial_at.into_iter().chain(exploration_at).min()
     }
 
-    /// Returns when the next exploration is due.
-    fn explore_node(&mut self, now: Instant, peer: &Peer) -> Instant {
-        if now >= self.next_exploration_at {
-            peer.link.connect();
-            self.exploration_interval =
-                (self.exploration_interval * 2).min(MAX_EXPLORATION_INTERVAL);
-            self.next_exploration_at = now + add_jitter(self.exploration_interval);
+    /// Dials the node at `index` if that is due. Returns when to call again.
+    fn search_for_gateway(
+        &mut self,
+        now: Instant,
+        index: Option<usize>,
+        peers: &[Peer],
+    ) -> Option<Instant> {
+        let search = self.search.get_or_insert_with(|| Search {
+            backoff: Backoff::new(MIN_OUTAGE_RETRY_INTERVAL),
+            dialed_at: now,
+            dialed_node: None,
+            jitter: draw_jitter(),
+        });
+        let peer = &peers[index?];
+        let used_count = peers.iter().filter(|it| it.status.phase != Phase::Closed).count();
+        let was_refused = peers
+            .iter()
+            .any(|it| Some(it.node) == search.dialed_node && it.status.phase == Phase::Closed);
+        let interval = if used_count > 0 && (!was_refused || peer.status.has_failed) {
+            let factor = SEARCH_INTERVAL_FACTOR.saturating_pow(used_count as u32 - 1);
+            let limit =
+                if self.had_response { MAX_SEARCH_INTERVAL } else { MAX_SILENT_SEARCH_INTERVAL };
+            let limit = if was_refused { search.backoff.get_delay() * 2 } else { limit };
+            get_min_dial_interval(peers).saturating_mul(factor).min(limit)
+        } else if peer.status.has_failed {
+            search.backoff.get_delay() / self.gateway_count as u32
+        } else {
+            Duration::ZERO
+        };
+        let due_at = search.dialed_at + interval.mul_f64(search.jitter);
+        if now < due_at {
+            return Some(due_at);
         }
-        self.next_exploration_at
+        peer.link.connect();
+        (search.dialed_at, search.dialed_node, search.jitter) =
+            (now, Some(peer.node), draw_jitter());
+        Some(now)
     }
 }
 
-/// Gives a fault to each node whose service is slow, once another has since shown that it is much
-/// faster. Asks the others to show so otherwise.
-fn mark_slow_peers(peers: &mut [Peer]) {
-    for index in 0..peers.len() {
-        let LinkStatus { fault: None, slow_since: Some(since), service_delay, .. } =
-            peers[index].status
-        else {
-            continue;
-        };
-        let is_faster = |peer: &Peer| {
-            peer.status.is_healthy()
-                && peer.link.confirm_service_since(since)
-                && peer.status.service_delay * SLOW_SERVICE_RATIO <= service_delay
-        };
-        peers[index].status.fault = peers.iter().any(is_faster).then_some((Fault::Slow, since));
-    }
-}
-
-/// Returns whether a node has a fault, and one of `gateways` has since shown that it lacks it. Asks
-/// them to show so otherwise. Load that slows every node thus repeats no request.
-fn has_proven_standby(status: &LinkStatus, gateways: &[Gateway]) -> bool {
-    let Some((fault, since)) = status.fault else { return false };
-    let mut standbys = gateways.iter().filter(|gateway| gateway.link.get_status().is_healthy());
-    standbys.any(|gateway| match fault {
-        Fault::Unreachable => gateway.link.confirm_response_since(since),
-        Fault::Isolated => gateway.link.confirm_service_since(since),
-        // It still answers the calls that it has. A small write that is late leaves it by itself.
-        Fault::Slow => false,
-    })
+fn get_min_dial_interval(peers: &[Peer]) -> Duration {
+    let probes = peers.iter().filter_map(|peer| peer.status.probes);
+    let timeout = probes.map(|probes| probes[ProbeKind::Ping as usize].timeout).min();
+    timeout.unwrap_or(MIN_PING_TIMEOUT) * PING_TIMEOUTS_PER_DIAL
 }
 
 /// The finalizer of SplitMix64.

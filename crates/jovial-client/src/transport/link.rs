@@ -1,5 +1,6 @@
 //! The connection to one node. It is opened on demand, and watches the node's health.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,24 +18,21 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::monitor::{Action, Expectation, Monitor, PROMPT_PING_DELAY, RoundTrips};
+use super::monitor::{Action, Expectation, MIN_PING_DELAY, MIN_PING_TIMEOUT, Monitor, RoundTrips};
 use super::relay::RelaySelector;
 use super::selection::Phase;
+use super::suspicion::{MIN_SERVICE_TIMEOUT, ProbeKind, Probes, ServiceChecks, Suspicion};
 use crate::ClientConfig;
 use crate::backoff::Backoff;
 use crate::credits::{Credit, Credits};
 
-/// A node is suspect once a connection has taken this long.
+/// A node counts as failed once a connection has taken this long.
 const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
 /// A busy node is given time to finish a handshake, because a new one would add to its load.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
 /// How long a connection that is no gateway's stays open after its latest use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A node counts as cut off from the cluster once its checks have not succeeded for this long.
-const SERVICE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A check that takes this long, beyond the round trip to the node, is compared with those of other nodes.
-const SLOW_SERVICE_DELAY: Duration = Duration::from_millis(250);
 /// Checks of the service are at least this far apart, and a multiple of their own latency.
 const MIN_SERVICE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SERVICE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -73,36 +71,31 @@ impl Dialer {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fault {
-    /// No connection opens, or the node is silent.
-    Unreachable,
-    /// The node responds, but cannot reach the cluster.
-    Isolated,
-    /// The node serves much more slowly than another. Only the choice of gateways finds this.
-    Slow,
-}
-
 pub(crate) struct LinkStatus {
     pub phase: Phase,
-    /// With the time at which it was found.
-    pub fault: Option<(Fault, Instant)>,
-    pub round_trip: Option<Duration>,
-    /// The time of the latest check of the service, beyond `round_trip`.
-    pub service_delay: Duration,
-    /// Since when that has been long.
-    pub slow_since: Option<Instant>,
+    /// Its latest connection was lost, or the latest handshake has failed or is overdue.
+    pub has_failed: bool,
+    /// Set while it is open.
+    pub probes: Option<Probes>,
+    /// The bounds of the round trip without queueing.
+    pub distance: Option<RangeInclusive<Duration>>,
     /// When the latest handshake began.
     pub attempted_at: Option<Instant>,
 }
 
 impl LinkStatus {
-    pub fn is_healthy(&self) -> bool {
-        self.phase == Phase::Open && self.fault.is_none()
+    pub fn is_responsive(&self) -> bool {
+        self.probes.is_some_and(|probes| !probes[ProbeKind::Ping as usize].is_overdue)
     }
 
-    pub fn is_responsive(&self) -> bool {
-        self.phase == Phase::Open && !matches!(self.fault, Some((Fault::Unreachable, _)))
+    /// Returns whether its recent pings were prompt. Those of a starved node, or of one that has just returned, were not.
+    pub fn is_steady(&self) -> bool {
+        self.probes
+            .is_some_and(|it| it[ProbeKind::Ping as usize].timeout < MIN_PING_TIMEOUT * 3 / 2)
+    }
+
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.distance.as_ref().map(|distance| *distance.end())
     }
 }
 
@@ -125,8 +118,8 @@ struct Shared {
     /// Asks the task to poll the monitor.
     monitor_changed: Notify,
     service_check_demand: Notify,
-    /// Set while the calls that wait for this node should be sent to another.
-    is_abandoned: watch::Sender<bool>,
+    /// Tells the calls that wait for this node whether to go to another.
+    suspicion: watch::Sender<Suspicion>,
 }
 
 /// What the topology says about a link's address.
@@ -141,19 +134,10 @@ pub(crate) struct ExpectedNode {
 struct State {
     session: Option<Session>,
     expected_node: Option<ExpectedNode>,
-    /// Why the latest connection or attempt to connect failed, or why the node is suspect.
+    /// Why the latest connection or attempt to connect failed, or that the node is silent.
     failure: Option<Error>,
-    /// Since when there has been a `failure` without interruption.
-    failed_at: Option<Instant>,
-    /// Since when the checks of the node's service have failed.
-    isolated_at: Option<Instant>,
-    /// When the latest such check succeeded.
-    served_at: Option<Instant>,
-    /// As in `LinkStatus`.
-    service_delay: Duration,
-    slow_since: Option<Instant>,
     /// Set from the demand for a connection until the attempt ends.
-    connecting_since: Option<Instant>,
+    is_connecting: bool,
     attempted_at: Option<Instant>,
     /// The latest use that needs this node in particular.
     used_at: Option<Instant>,
@@ -184,6 +168,7 @@ struct Session {
     subscriptions: FxHashMap<u64, FrameHandler>,
     ping_id: Option<u64>,
     monitor: Monitor,
+    service_checks: ServiceChecks,
     /// When the task polls `monitor` next.
     poll_at: Instant,
 }
@@ -196,8 +181,10 @@ impl Session {
     }
 
     fn get_expectation(&self) -> Expectation {
-        if self.prompt_count > 0 || !self.subscriptions.is_empty() {
+        if self.prompt_count > 0 {
             Expectation::Prompt
+        } else if !self.subscriptions.is_empty() {
+            Expectation::Frames
         } else if self.deferrable_count > 0 {
             Expectation::Deferrable
         } else if self.requests.is_empty() {
@@ -217,7 +204,7 @@ impl Link {
             demand: Notify::new(),
             monitor_changed: Notify::new(),
             service_check_demand: Notify::new(),
-            is_abandoned: watch::Sender::new(false),
+            suspicion: watch::Sender::default(),
         });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
         Self { shared, _task: AbortOnDropHandle::new(task) }
@@ -260,7 +247,7 @@ impl Link {
     /// Closes the connection once it is measured and unused. Returns whether it is closed.
     pub fn close_if_idle(&self) -> bool {
         let mut state = self.shared.state.lock();
-        let Some(session) = &state.session else { return state.connecting_since.is_none() };
+        let Some(session) = &state.session else { return !state.is_connecting };
         let is_idle = session.monitor.is_measured()
             && session.subscriptions.is_empty()
             && session.requests.values().all(|request| request.responder.is_closed())
@@ -274,19 +261,23 @@ impl Link {
 
     pub fn get_status(&self) -> LinkStatus {
         let state = self.shared.state.lock();
-        let phase = match (&state.session, state.connecting_since) {
+        let phase = match (&state.session, state.is_connecting) {
             (Some(_), _) => Phase::Open,
-            (None, Some(since)) => Phase::Connecting { since },
-            (None, None) => Phase::Closed,
+            (None, true) => Phase::Connecting,
+            (None, false) => Phase::Closed,
         };
-        let isolation = state.isolated_at.map(|since| (Fault::Isolated, since));
-        let fault = state.failed_at.map(|since| (Fault::Unreachable, since)).or(isolation);
+        let get_probes = |session: &Session| {
+            let now = Instant::now();
+            [
+                session.monitor.get_probe(now, &state.round_trips),
+                session.service_checks.get_probe(now),
+            ]
+        };
         LinkStatus {
             phase,
-            fault,
-            round_trip: state.round_trips.get_minimum(),
-            service_delay: state.service_delay,
-            slow_since: state.slow_since,
+            has_failed: phase != Phase::Open && state.failure.is_some(),
+            probes: state.session.as_ref().map(get_probes),
+            distance: state.round_trips.get_distance(),
             attempted_at: state.attempted_at,
         }
     }
@@ -297,52 +288,66 @@ impl Link {
         self.shared.state.lock().round_trips = round_trips;
     }
 
-    /// Returns whether the node has sent anything since `instant`. Pings it otherwise.
-    pub fn confirm_response_since(&self, instant: Instant) -> bool {
-        let mut state = self.shared.state.lock();
-        let Some(session) = &mut state.session else { return false };
-        let has_responded = session.monitor.last_input_at() >= instant;
-        if !has_responded {
-            session.monitor.request_ping(Instant::now());
-            self.shared.monitor_changed.notify_one();
+    /// Sends a probe in the background, unless one is pending.
+    pub(super) fn request_probe(&self, kind: ProbeKind) {
+        match (kind, &mut self.shared.state.lock().session) {
+            (_, None) => {}
+            (ProbeKind::Ping, Some(session)) => {
+                session.monitor.request_ping(Instant::now());
+                self.shared.monitor_changed.notify_one();
+            }
+            (ProbeKind::Service, Some(session)) if session.service_checks.is_pending() => {}
+            (ProbeKind::Service, _) => self.shared.service_check_demand.notify_one(),
         }
-        has_responded
-    }
-
-    /// Returns whether the node has reached the cluster since `instant`. Checks that otherwise.
-    pub fn confirm_service_since(&self, instant: Instant) -> bool {
-        let has_served = self.shared.state.lock().served_at >= Some(instant);
-        if !has_served {
-            self.check_service();
-        }
-        has_served
     }
 
     /// Finds out in the background whether the node reaches the cluster.
     pub fn check_service(&self) {
-        self.shared.service_check_demand.notify_one();
+        self.request_probe(ProbeKind::Service);
     }
 
-    /// The requests to an abandoned node return their credits, which their copies need.
-    pub fn set_abandoned(&self, is_abandoned: bool) {
-        if is_abandoned && let Some(session) = &mut self.shared.state.lock().session {
+    /// Returns how late a reply may be before it is a reason to check the node's service.
+    pub fn get_reply_timeout(&self) -> Duration {
+        let state = self.shared.state.lock();
+        let timeout = state.session.as_ref().map(|session| session.service_checks.get_timeout());
+        2 * (timeout.unwrap_or(MIN_SERVICE_TIMEOUT)
+            + state.round_trips.get_minimum().unwrap_or_default())
+    }
+
+    /// The requests to a failed node return their credits, which their copies need.
+    pub(super) fn set_suspicion(&self, suspicion: Suspicion) {
+        if suspicion == Suspicion::Failed
+            && let Some(session) = &mut self.shared.state.lock().session
+        {
             session.requests.values_mut().for_each(|request| request.credit = None);
         }
-        self.shared
-            .is_abandoned
-            .send_if_modified(|it| std::mem::replace(it, is_abandoned) != is_abandoned);
+        if self
+            .shared
+            .suspicion
+            .send_if_modified(|it| std::mem::replace(it, suspicion) != suspicion)
+        {
+            tracing::debug!(
+                address = self.address(),
+                ?suspicion,
+                "the suspicion of a node has changed"
+            );
+        }
     }
 
-    /// Completes when the node has a fault and a standby works.
-    pub async fn wait_until_abandoned(&self) {
-        let _ = self.shared.is_abandoned.subscribe().wait_for(|is_abandoned| *is_abandoned).await;
+    pub(super) async fn wait_for_suspicion(&self, min_suspicion: Suspicion) {
+        let _ = self.shared.suspicion.subscribe().wait_for(|it| *it >= min_suspicion).await;
+    }
+
+    /// Returns whether the node is connected, responsive and not suspected.
+    pub fn is_usable(&self) -> bool {
+        self.get_status().is_responsive() && *self.shared.suspicion.borrow() == Suspicion::None
     }
 
     pub fn is_connected(&self) -> bool {
         self.shared.state.lock().session.is_some()
     }
 
-    /// Returns why the node is unreachable or suspect, if it is.
+    /// Returns why the node is unreachable or silent, if it is.
     pub fn get_failure(&self) -> Option<Error> {
         self.shared.state.lock().failure.clone()
     }
@@ -442,8 +447,8 @@ impl Drop for Subscription {
 
 impl Shared {
     fn demand_connection(&self, state: &mut State) {
-        if state.session.is_none() && state.connecting_since.is_none() {
-            state.connecting_since = Some(Instant::now());
+        if state.session.is_none() && !state.is_connecting {
+            state.is_connecting = true;
             self.demand.notify_one();
         }
     }
@@ -503,7 +508,7 @@ impl Shared {
         };
         let raises_expectation = expectation > session.get_expectation();
         session.monitor.record_request(now, byte_count, raises_expectation);
-        if raises_expectation && session.poll_at > now + PROMPT_PING_DELAY
+        if raises_expectation && session.poll_at > now + MIN_PING_DELAY
             || session.flush_at.is_some_and(|flush_at| flush_at < session.poll_at)
         {
             self.monitor_changed.notify_one();
@@ -523,10 +528,7 @@ impl Shared {
     }
 
     fn set_failure(&self, failure: Option<Error>) {
-        let mut state = self.state.lock();
-        state.failed_at = failure.as_ref().map(|_| state.failed_at.unwrap_or_else(Instant::now));
-        state.failure = failure;
-        drop(state);
+        self.state.lock().failure = failure;
         self.dialer.changed.notify_waiters();
         self.dialer.link_changed.notify_one();
     }
@@ -534,7 +536,7 @@ impl Shared {
     async fn maintain_connection(self: Arc<Self>) {
         let (mut backoff, mut refusal) = (None, None);
         loop {
-            while self.state.lock().connecting_since.is_none() {
+            while !self.state.lock().is_connecting {
                 self.demand.notified().await;
             }
             let started_at = Instant::now();
@@ -555,8 +557,7 @@ impl Shared {
                         tracing::warn!(%error, "a node refuses the connection");
                     }
                     let mut state = self.state.lock();
-                    (state.connecting_since, state.failure) = (None, Some(error.clone()));
-                    state.failed_at.get_or_insert_with(Instant::now);
+                    (state.is_connecting, state.failure) = (false, Some(error.clone()));
                     Some(error)
                 }
             };
@@ -588,9 +589,9 @@ impl Shared {
         let connection = result.map_err(|_| self.describe_silence())??;
         let mut state = self.state.lock();
         self.check_identity(&state, connection.welcome())?;
-        // An upper bound, until the first ping is answered.
-        if state.round_trips.get_minimum().is_none() {
-            state.round_trips.record_sample(Instant::now(), started_at.elapsed());
+        state.round_trips.record_handshake(started_at.elapsed());
+        if state.failure.is_some() {
+            state.round_trips.record_reconnection(Instant::now());
         }
         Ok(connection)
     }
@@ -606,7 +607,7 @@ impl Shared {
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
         {
             let mut state = self.state.lock();
-            state.connecting_since = None;
+            state.is_connecting = false;
             if let Err(error) = self.check_identity(&state, welcome) {
                 return Some(error);
             }
@@ -620,6 +621,7 @@ impl Shared {
                 subscriptions: FxHashMap::default(),
                 ping_id: None,
                 monitor: Monitor::new(now),
+                service_checks: ServiceChecks::default(),
                 poll_at: now,
             });
         }
@@ -655,37 +657,30 @@ impl Shared {
         }
     }
 
-    /// Sends a query that needs other nodes, on demand, and repeatedly while it fails or is slow.
     async fn check_service_on_demand(&self) -> std::convert::Infallible {
+        let update_checks = |update: &mut dyn FnMut(&mut ServiceChecks)| {
+            self.state.lock().session.iter_mut().for_each(|it| update(&mut it.service_checks));
+        };
         loop {
-            let is_slow = self.state.lock().slow_since.is_some();
-            if !is_slow && self.state.lock().isolated_at.is_none() {
-                self.service_check_demand.notified().await;
+            self.service_check_demand.notified().await;
+            let round_trip = self.state.lock().round_trips.get_minimum().unwrap_or_default();
+            let expected_at = Instant::now() + round_trip;
+            update_checks(&mut |checks| checks.record_start(expected_at));
+            let mut success = std::pin::pin!(self.repeat_service_query());
+            let late_at = expected_at + MIN_SERVICE_TIMEOUT;
+            if tokio::time::timeout_at(late_at, &mut success).await.is_err() {
+                self.dialer.link_changed.notify_one();
+                success.await;
             }
-            let mut success = std::pin::pin!(self.repeat_service_check());
-            let latency = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut success).await {
-                Ok(latency) => latency,
-                Err(_) => {
-                    self.state.lock().isolated_at.get_or_insert_with(Instant::now);
-                    self.dialer.link_changed.notify_one();
-                    success.await
-                }
-            };
-            {
-                let (mut state, now) = (self.state.lock(), Instant::now());
-                (state.served_at, state.isolated_at) = (Some(now), None);
-                state.service_delay =
-                    latency.saturating_sub(state.round_trips.get_minimum().unwrap_or_default());
-                state.slow_since = (state.service_delay >= SLOW_SERVICE_DELAY)
-                    .then(|| state.slow_since.unwrap_or(now));
-            }
+            let mut delay = Duration::ZERO;
+            update_checks(&mut |checks| delay = checks.record_answer(Instant::now()));
             self.dialer.link_changed.notify_one();
-            tokio::time::sleep(get_service_check_interval(latency)).await;
+            tokio::time::sleep(get_service_check_interval(round_trip + delay)).await;
         }
     }
 
-    /// Waits for a check that succeeds, and returns its latency.
-    async fn repeat_service_check(&self) -> Duration {
+    /// Sends a query that needs other nodes, until it succeeds.
+    async fn repeat_service_query(&self) {
         let request = match self.dialer.purpose {
             Purpose::Heartbeat | Purpose::Renewal => {
                 Request::Control(ControlRequest::Authority(AuthorityRequest::WatchMembership {
@@ -696,21 +691,21 @@ impl Shared {
             }
             _ => Request::Data(DataRequest::GetTimestamp),
         };
+        let backoff = Backoff::new(MIN_SERVICE_CHECK_INTERVAL);
         loop {
             let started_at = Instant::now();
             let reply = async {
                 self.send_request(&request, Expectation::LongPoll, None, None).await?.await.ok()
-            }
-            .await;
-            let latency = started_at.elapsed();
-            match reply {
-                Some(Ok(_)) => return latency,
+            };
+            match reply.await {
+                Some(Ok(_)) => return,
                 // A refusal for load or for the credential says nothing about the network.
                 Some(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Unavailable => {
-                    return latency;
+                    return;
                 }
                 _ => {
-                    tokio::time::sleep_until(started_at + get_service_check_interval(latency)).await
+                    let interval = get_service_check_interval(started_at.elapsed());
+                    tokio::time::sleep_until(started_at + interval.max(backoff.draw_delay())).await
                 }
             }
         }
@@ -741,8 +736,8 @@ impl Shared {
 
     fn record_input(&self) {
         let record = |session: &mut Session| session.monitor.record_input(Instant::now());
-        let was_suspect = self.state.lock().session.as_mut().is_some_and(record);
-        if was_suspect {
+        let was_silent = self.state.lock().session.as_mut().is_some_and(record);
+        if was_silent {
             self.set_failure(None);
             self.monitor_changed.notify_one();
         }
@@ -784,7 +779,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Pings, suspects or gives up on the node. Returns the time of the next call, or `None` if the
+    /// Pings the node, reports its silence or gives it up. Returns the time of the next call, or `None` if the
     /// connection is closed.
     fn poll_monitor(&self) -> std::io::Result<Option<Instant>> {
         loop {
@@ -811,7 +806,7 @@ impl Shared {
                     ))?;
                     session.sender.flush();
                 }
-                Action::Suspect => {
+                Action::ReportSilence => {
                     drop(state);
                     self.dialer.relays.report_silence();
                     self.set_failure(Some(self.describe_silence()));

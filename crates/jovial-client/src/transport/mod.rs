@@ -3,7 +3,7 @@
 //! Any node serves any request, so a client connects to a few near ones (`selection`, `gateways`),
 //! and picks one of them for each send (`policy`, `replicas`). A slow answer is never abandoned because it is
 //! slow. A request is sent to another gateway only if its own rejects it, closes the connection, or
-//! is silent or cut off while a standby is not (`monitor`, `attempt`).
+//! is late while a standby is not (`monitor`, `suspicion`, `attempt`).
 
 mod attempt;
 mod call;
@@ -18,6 +18,7 @@ mod replicas;
 mod response_check;
 mod router;
 mod selection;
+mod suspicion;
 #[cfg(test)]
 mod tests;
 

@@ -1,29 +1,33 @@
-//! Decides when a connection pings its node, suspects it, and is given up. It has no I/O.
+//! Decides when a connection pings its node, finds it silent, and is given up. It has no I/O.
 //!
 //! A node answers pings ahead of its queues, so they tell a silent node from a slow one, and their
 //! minimum latency is the distance to it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jovial_link::FailureDetector;
 use tokio::time::Instant;
 
-/// The silence after which a node is pinged, while a prompt answer or a frame is expected.
-pub const PROMPT_PING_DELAY: Duration = Duration::from_millis(60);
+use super::suspicion::{DelayHistory, Probe};
+
+/// The least silence after which a node is pinged, while a prompt answer is expected. It
+/// grows with the timeout, so that a slow node gets fewer pings.
+pub const MIN_PING_DELAY: Duration = Duration::from_millis(30);
+const FRAME_PING_DELAY: Duration = Duration::from_millis(60);
 const LONG_POLL_PING_DELAY: Duration = Duration::from_millis(250);
 /// A new connection sends this many pings in a row. Their interval then doubles up to the maximum.
 const INITIAL_PING_COUNT: u32 = 3;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(4);
-const ROUND_TRIP_SAMPLE_COUNT: usize = 16;
+/// The spread of this many consecutive samples estimates the queueing that their minimum contains.
+const SPREAD_SAMPLE_COUNT: usize = 3;
+/// A sample counts toward the distance for between one and two such periods. Overloads are shorter.
+const DISTANCE_PERIOD: Duration = Duration::from_secs(300);
 /// The bounds on how late a ping's answer may be, beyond the round trip.
-const MIN_PING_TIMEOUT: Duration = Duration::from_millis(50);
+pub const MIN_PING_TIMEOUT: Duration = Duration::from_millis(30);
 const MAX_PING_TIMEOUT: Duration = Duration::from_secs(2);
-/// The detector starts with this much history of no delay. It needs no warm-up, because a false
-/// suspicion repeats nothing unless another node is quicker.
-const INITIAL_HISTORY: Duration = Duration::from_secs(60);
-/// How long a suspect connection stays open.
+/// How long a silent connection stays open.
 const CLOSE_DELAY: Duration = Duration::from_secs(3);
 /// A ping waits behind earlier requests, which are assumed to leave at 10 MB/s.
 const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
@@ -38,6 +42,8 @@ pub enum Expectation {
     LongPoll,
     /// The answer to a request that only moves a frontier, which may wait to share a packet.
     Deferrable,
+    /// The frames of a subscription.
+    Frames,
     Prompt,
 }
 
@@ -45,43 +51,69 @@ pub enum Expectation {
 pub enum Action {
     WaitUntil(Instant),
     Ping,
-    Suspect,
+    ReportSilence,
     Close,
 }
 
 /// The latencies of a node's pings. They outlast its connections.
 #[derive(Clone)]
 pub struct RoundTrips {
-    samples: VecDeque<Duration>,
+    recent_samples: VecDeque<Duration>,
+    /// The lowest samples of the present period and of the previous one.
+    minimums: [Option<Duration>; 2],
+    period_started_at: Instant,
+    /// The highest latency that consecutive samples have shown to be no queueing.
+    proven_distance: Option<Duration>,
     /// Observes how much each sample exceeds the minimum.
-    detector: FailureDetector,
-    created_at: Instant,
+    delays: DelayHistory,
 }
 
 impl Default for RoundTrips {
     fn default() -> Self {
-        let mut detector = FailureDetector::new(MIN_PING_TIMEOUT, MAX_PING_TIMEOUT, Duration::ZERO);
-        detector.record_delay(Duration::ZERO, Duration::ZERO);
-        Self { samples: VecDeque::new(), detector, created_at: Instant::now() }
+        Self {
+            recent_samples: VecDeque::new(),
+            minimums: [None; 2],
+            period_started_at: Instant::now(),
+            proven_distance: None,
+            delays: DelayHistory::new(MIN_PING_TIMEOUT, MAX_PING_TIMEOUT),
+        }
     }
 }
 
 impl RoundTrips {
-    pub fn record_sample(&mut self, now: Instant, sample: Duration) {
-        if self.samples.len() == ROUND_TRIP_SAMPLE_COUNT {
-            self.samples.pop_front();
+    /// Records an upper bound of the round trip, which serves until the first ping is answered.
+    pub fn record_handshake(&mut self, duration: Duration) {
+        self.minimums[0].get_or_insert(duration);
+    }
+
+    /// Counts the loss of a connection as one late answer.
+    pub fn record_reconnection(&mut self, now: Instant) {
+        self.delays.record_delay(now, MAX_PING_TIMEOUT);
+    }
+
+    fn record_sample(&mut self, now: Instant, sample: Duration) {
+        if now >= self.period_started_at + DISTANCE_PERIOD {
+            (self.minimums, self.period_started_at) = ([None, self.minimums[0]], now);
         }
-        self.samples.push_back(sample);
-        let delay = sample - self.get_minimum().unwrap_or_default();
-        self.detector.record_delay(INITIAL_HISTORY + (now - self.created_at), delay);
+        self.minimums[0] = Some(self.minimums[0].map_or(sample, |minimum| minimum.min(sample)));
+        self.delays.record_delay(now, sample - self.get_minimum().unwrap_or_default());
+        self.recent_samples.push_back(sample);
+        if self.recent_samples.len() == SPREAD_SAMPLE_COUNT {
+            let samples = || self.recent_samples.iter().copied();
+            let spread = samples().max().unwrap_or(sample) - samples().min().unwrap_or(sample);
+            let distance = self.get_minimum().map(|minimum| minimum.saturating_sub(spread));
+            self.proven_distance = self.proven_distance.max(distance).min(self.get_minimum());
+            self.recent_samples.pop_front();
+        }
     }
 
     pub fn get_minimum(&self) -> Option<Duration> {
-        self.samples.iter().min().copied()
+        self.minimums.into_iter().flatten().min()
     }
 
-    fn get_timeout(&self) -> Duration {
-        self.get_minimum().unwrap_or_default() + self.detector.get_timeout()
+    /// Returns the range of the distance to the node. It is wide if every ping has met a queue.
+    pub fn get_distance(&self) -> Option<RangeInclusive<Duration>> {
+        self.get_minimum().map(|minimum| self.proven_distance.unwrap_or(minimum)..=minimum)
     }
 }
 
@@ -96,7 +128,7 @@ pub struct Monitor {
     ping_sent_at: Option<Instant>,
     next_ping_at: Instant,
     pong_count: u32,
-    suspected_at: Option<Instant>,
+    overdue_at: Option<Instant>,
 }
 
 impl Monitor {
@@ -109,12 +141,20 @@ impl Monitor {
             ping_sent_at: None,
             next_ping_at: now,
             pong_count: 0,
-            suspected_at: None,
+            overdue_at: None,
         }
     }
 
-    pub fn last_input_at(&self) -> Instant {
-        self.last_input_at
+    pub fn get_probe(&self, now: Instant, round_trips: &RoundTrips) -> Probe {
+        let timeout = round_trips.delays.get_timeout();
+        Probe {
+            lateness: self.overdue_at.map(|since| (since, timeout + (now - since))),
+            is_pending: self.overdue_at.is_some(),
+            is_overdue: self.overdue_at.is_some(),
+            answered_at: Some(self.last_input_at),
+            answer_delay: Duration::ZERO,
+            timeout,
+        }
     }
 
     /// Returns whether the first pings have been answered.
@@ -130,10 +170,10 @@ impl Monitor {
         }
     }
 
-    /// Returns whether the node was suspect.
+    /// Returns whether the node was silent.
     pub fn record_input(&mut self, now: Instant) -> bool {
         (self.silent_since, self.last_input_at, self.sent_bytes) = (now, now, 0);
-        self.suspected_at.take().is_some()
+        self.overdue_at.take().is_some()
     }
 
     /// Returns whether the ping was a measurement or was requested, and not due to silence.
@@ -168,27 +208,30 @@ impl Monitor {
         if queued_bytes < previous_bytes && previous_bytes >= MIN_BACKLOG_BYTES {
             self.silent_since = now;
         }
-        if let Some(suspected_at) = self.suspected_at {
-            let close_at = suspected_at.max(self.silent_since) + CLOSE_DELAY;
+        if let Some(overdue_at) = self.overdue_at {
+            let close_at = overdue_at.max(self.silent_since) + CLOSE_DELAY;
             return if now < close_at { Action::WaitUntil(close_at) } else { Action::Close };
         }
         if let Some(sent_at) = self.ping_sent_at {
             let byte_count = u32::try_from(self.sent_bytes).unwrap_or(u32::MAX);
-            let timeout = round_trips.get_timeout() + TRANSMISSION_TIME_PER_BYTE * byte_count;
-            let suspect_at = sent_at.max(self.silent_since) + timeout;
-            if now < suspect_at {
-                return Action::WaitUntil(suspect_at);
+            let timeout = round_trips.get_minimum().unwrap_or_default()
+                + round_trips.delays.get_timeout()
+                + TRANSMISSION_TIME_PER_BYTE * byte_count;
+            let due_at = sent_at.max(self.silent_since) + timeout;
+            if now < due_at {
+                return Action::WaitUntil(due_at);
             }
-            self.suspected_at = Some(now);
-            return Action::Suspect;
+            self.overdue_at = Some(now);
+            return Action::ReportSilence;
         }
-        let ping_at = self.next_ping_at.min(match expectation {
-            Expectation::Nothing => self.next_ping_at,
-            Expectation::LongPoll | Expectation::Deferrable => {
-                self.silent_since + LONG_POLL_PING_DELAY
-            }
-            Expectation::Prompt => self.silent_since + PROMPT_PING_DELAY,
-        });
+        let min_delay = match expectation {
+            Expectation::Nothing => MAX_PING_INTERVAL,
+            Expectation::LongPoll | Expectation::Deferrable => LONG_POLL_PING_DELAY,
+            Expectation::Frames => FRAME_PING_DELAY,
+            Expectation::Prompt => MIN_PING_DELAY,
+        };
+        let delay = min_delay.max(round_trips.delays.get_timeout());
+        let ping_at = self.next_ping_at.min(self.silent_since + delay);
         if now < ping_at {
             return Action::WaitUntil(ping_at);
         }
@@ -238,13 +281,31 @@ mod tests {
     #[test]
     fn suspect_then_close_silent_node() {
         let actions = run_connection(|index| (index < 3).then_some(20));
-        let suspect_ms = 3 * 20 + 60 + 50 + 20;
-        assert_eq!(actions, [(suspect_ms, Action::Suspect), (suspect_ms + 3000, Action::Close)]);
+        let suspect_ms = 3 * 20 + 30 + 30 + 20;
+        assert_eq!(
+            actions,
+            [(suspect_ms, Action::ReportSilence), (suspect_ms + 3000, Action::Close)]
+        );
     }
 
     #[test]
     fn never_suspect_node_that_answers_pings() {
-        assert_eq!(run_connection(|index| Some(1 + u64::from(index % 40))), []);
+        assert_eq!(run_connection(|index| Some(1 + u64::from(index % 30))), []);
+    }
+
+    #[test]
+    fn tell_queueing_from_distance() {
+        for (samples_ms, expected_ms) in
+            [(&[20, 21, 20][..], 19..=20), (&[20, 90, 45], 0..=20), (&[1, 1, 1, 80, 80, 80], 1..=1)]
+        {
+            let mut round_trips = RoundTrips::default();
+            round_trips.record_handshake(Duration::from_secs(1));
+            for sample_ms in samples_ms {
+                round_trips.record_sample(Instant::now(), Duration::from_millis(*sample_ms));
+            }
+            let (lower, upper) = round_trips.get_distance().unwrap().into_inner();
+            assert_eq!(lower.as_millis()..=upper.as_millis(), expected_ms);
+        }
     }
 
     #[test]

@@ -66,8 +66,6 @@ struct State {
     replica_policy: ReplicaPolicy,
     /// A replica that bulk requests reach directly although it is no gateway, and its latest use.
     direct: Option<(NodeId, Instant)>,
-    /// The nodes whose calls are being sent elsewhere.
-    abandoned: Vec<NodeId>,
     /// When the leader hints of `topology` are too old.
     hints_expire_at: Option<Instant>,
     /// When the latest background refresh started, and whether it is running.
@@ -92,6 +90,17 @@ impl State {
         }
     }
 
+    /// Returns the links that a background refresh may use. Only `GatewaySelector` dials nodes, so
+    /// these are the open ones, and the other seeds if none responds.
+    fn list_refresh_links(&self) -> Vec<Arc<Link>> {
+        let has_response = self.links.values().any(|link| link.get_status().is_responsive());
+        let is_allowed = |link: &&Arc<Link>| {
+            link.is_connected()
+                || !has_response && self.topology.find_node(link.address()).is_none()
+        };
+        self.links.values().filter(is_allowed).cloned().collect()
+    }
+
     /// Returns the direct link if it leads to `target`. A bulk request opens it for its successors, and
     /// passes through a gateway meanwhile.
     fn use_direct_link(&mut self, target: NodeId, now: Instant) -> Option<Route> {
@@ -105,8 +114,7 @@ impl State {
             self.nodes.get(&previous).inspect(|link| link.release());
         }
         link.retain();
-        let is_usable = link.get_status().is_healthy() && !self.abandoned.contains(&target);
-        is_usable.then(|| (target, link.clone()))
+        link.is_usable().then(|| (target, link.clone()))
     }
 }
 
@@ -221,31 +229,15 @@ impl Router {
         self.state.lock().gateways.clone()
     }
 
-    /// Returns whether `node` serves slowly and is no gateway any more, and a gateway serves promptly.
-    pub(super) fn has_replaced_slow_gateway(&self, node: NodeId, link: &Link) -> bool {
-        let Some(slow_since) = link.get_status().slow_since else { return false };
-        let is_prompt = |gateway: &Gateway| {
-            let status = gateway.link.get_status();
-            status.is_healthy()
-                && status.slow_since.is_none()
-                && gateway.link.confirm_service_since(slow_since)
-        };
-        let gateways = self.list_gateways();
-        gateways.iter().all(|gateway| gateway.node != node) && gateways.iter().any(is_prompt)
-    }
-
-    /// Sets the gateways, and then tells the calls that wait for `abandoned` to choose again.
-    pub(super) fn publish_gateways(&self, gateways: Vec<Gateway>, abandoned: &[NodeId]) {
+    pub(super) fn publish_gateways(&self, gateways: Vec<Gateway>) {
         let state = &mut *self.state.lock();
         let identify = |gateway: &Gateway| (gateway.node, gateway.tier);
         let has_changed = !gateways.iter().map(identify).eq(state.gateways.iter().map(identify));
-        let is_distant = |it: &Gateway| it.link.get_status().round_trip >= Some(DISTANT_ROUND_TRIP);
+        let is_distant = |it: &Gateway| {
+            it.link.get_status().distance.map(|it| *it.start()) >= Some(DISTANT_ROUND_TRIP)
+        };
         state.replica_policy.is_distant = gateways.iter().any(is_distant);
         state.gateways = gateways;
-        for node in state.abandoned.iter().chain(abandoned) {
-            state.nodes.get(node).inspect(|link| link.set_abandoned(abandoned.contains(node)));
-        }
-        state.abandoned = abandoned.to_vec();
         if has_changed {
             let gateways: Vec<_> = state.gateways.iter().map(identify).collect();
             tracing::debug!(purpose = ?self.dialer.purpose, ?gateways, "selected gateways, each with its tier of distance");
@@ -266,19 +258,17 @@ impl Router {
         let (offset, count) = (destination.get_gateway_offset(), state.gateways.len());
         let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
         let best = gateways.min_by_key(|gateway| {
-            (
-                rejecters.contains(&gateway.node),
-                match &ranking {
-                    Some(ranking) => {
-                        (gateway.tier, ranking.get_rank(&state.topology, gateway.node))
-                    }
-                    None => {
-                        let (tier, cost) =
-                            destination.get_cost(&state.topology, gateway.node, gateway.tier);
-                        (tier, (cost, 0))
-                    }
-                },
-            )
+            let (tier, rank) = match &ranking {
+                Some(ranking) => (gateway.tier, ranking.get_rank(&state.topology, gateway.node)),
+                None => {
+                    let (tier, cost) =
+                        destination.get_cost(&state.topology, gateway.node, gateway.tier);
+                    (tier, (cost, 0))
+                }
+            };
+            // The leader serves such a request whichever gateway takes it.
+            let needs_leader = matches!(destination.affinity, Affinity::Leader | Affinity::Bulk);
+            (rejecters.contains(&gateway.node), tier, !gateway.is_steady && !needs_leader, rank)
         });
         let (node, link) = best.map(|gateway| (gateway.node, gateway.link.clone()))?;
         let target = state.find_direct_node(destination, node).filter(|_| rejecters.is_empty());
@@ -296,8 +286,8 @@ impl Router {
         loop {
             let changed = self.wait_for_change();
             let is_complete = !self.list_gateways().is_empty()
-                && !list_statuses().any(|status| matches!(status.phase, Phase::Connecting { .. }));
-            let nearest = list_statuses().filter_map(|status| status.round_trip).min();
+                && !list_statuses().any(|status| status.phase == Phase::Connecting);
+            let nearest = list_statuses().filter_map(|status| status.get_round_trip()).min();
             let deadline = started_at + nearest.unwrap_or_default().min(REFRESH_TIMEOUT);
             if is_complete || tokio::time::timeout_at(deadline, changed).await.is_err() {
                 return;
@@ -317,7 +307,7 @@ impl Router {
     pub(super) fn is_at_connection_limit(&self) -> bool {
         let state = self.state.lock();
         let mut failures = state.nodes.values().filter_map(|link| link.get_failure());
-        !state.gateways.iter().any(|gateway| gateway.link.get_status().is_healthy())
+        !state.gateways.iter().any(|gateway| gateway.link.is_usable())
             && failures.any(|error| error.kind == ErrorKind::Overloaded)
     }
 
@@ -357,10 +347,14 @@ impl Router {
         {
             return;
         }
+        let links = state.list_refresh_links();
+        if links.is_empty() {
+            return;
+        }
         state.refresh = Some((now, true));
         let router = self.clone();
         self.runtime().spawn(async move {
-            if let Err(error) = router.refresh_topology(REFRESH_TIMEOUT).await {
+            if let Err(error) = router.ask_for_topology(links, REFRESH_TIMEOUT).await {
                 tracing::debug!(%error, "cannot refresh the topology");
             }
             router.state.lock().refresh = Some((now, false));
@@ -372,7 +366,11 @@ impl Router {
     /// `Unavailable`, unless a node is at its connection limit or every node refuses this client for
     /// a permanent reason.
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<()> {
-        let mut links: Vec<_> = self.state.lock().links.values().cloned().collect();
+        let links = self.state.lock().links.values().cloned().collect();
+        self.ask_for_topology(links, timeout).await
+    }
+
+    async fn ask_for_topology(&self, mut links: Vec<Arc<Link>>, timeout: Duration) -> Result<()> {
         crate::random::with_generator(|generator| links.shuffle(generator));
         let gateways = self.list_gateways();
         links.sort_by_cached_key(|link| {

@@ -1,25 +1,25 @@
 //! Chooses the nodes that a client connects to. It has no I/O.
 //!
 //! Nodes are ranked by tier of distance, and within a tier by a priority that is random for each
-//! client (rendezvous hashing). The gateways are the first healthy ones. So clients spread evenly
-//! over equally near nodes, and a node that fails, returns or joins moves only its own share.
+//! client (rendezvous hashing). The gateways are the first that work. So clients spread evenly
+//! over equally near nodes, and a node that fails, returns or joins moves only its own share. The last
+//! gateway is in another zone than the rest, so that the loss of a zone leaves a witness and needs no handshake.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// Round trips that differ by less than this, or by less than a quarter, are equally near.
 const DISTANCE_TOLERANCE: Duration = Duration::from_millis(2);
-/// The connections that may be open or opening while nodes are compared or replaced.
-pub const MAX_SURVEY_COUNT: usize = 5;
-/// After this long in a handshake, a node no longer keeps the next one from being tried.
-pub const HANDSHAKE_STAGGER: Duration = Duration::from_millis(250);
+/// A new client compares this many nodes at once.
+const MAX_SURVEY_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Closed,
-    Connecting { since: Instant },
+    Connecting,
     Open,
 }
 
@@ -29,9 +29,10 @@ pub struct Candidate<'a> {
     pub zone: &'a str,
     pub priority: u64,
     pub is_draining: bool,
-    pub round_trip: Option<Duration>,
+    /// The bounds of the round trip without queueing.
+    pub distance: Option<RangeInclusive<Duration>>,
     pub phase: Phase,
-    /// It is unreachable, silent, or cut off from the cluster.
+    /// Its latest connection was lost, or its latest handshake has failed or is overdue.
     pub has_failed: bool,
     pub attempted_at: Option<Instant>,
 }
@@ -41,38 +42,36 @@ pub struct Candidate<'a> {
 pub struct Plan {
     /// Every candidate and its tier, best first.
     pub ranking: Vec<(usize, u32)>,
-    /// How many of `ranking` should keep their connections, besides the gateways.
-    pub retained_count: usize,
-    /// The nodes to connect to now.
-    pub dials: Vec<usize>,
-    /// Failed nodes that would be gateways, the least recently tried first.
-    pub retries: Vec<usize>,
+    /// The nodes to be connected to, best first.
+    pub members: Vec<usize>,
+    /// The next node to connect to: one of `members`, or a failed node that would be one.
+    pub dial: Option<usize>,
     /// A node to measure, because it may be nearer than a gateway.
     pub exploration: Option<usize>,
 }
 
-/// Returns each index with its tier, best first. An unmeasured node counts as the nearest of its zone.
+/// Returns each index with its tier, best first. An unmeasured node counts as the nearest of its zone,
+/// and a node is in a later tier than another only if queueing cannot explain their difference.
 fn rank_candidates(candidates: &[Candidate]) -> Vec<(usize, u32)> {
-    let mut zone_distances = BTreeMap::<_, Duration>::new();
+    let get_bounds = |candidate: &Candidate| candidate.distance.clone().map(|it| it.into_inner());
+    let mut zone_bounds = BTreeMap::<_, (Duration, Duration)>::new();
     for candidate in candidates {
-        if let Some(round_trip) = candidate.round_trip {
-            let distance = zone_distances.entry(candidate.zone).or_insert(round_trip);
-            *distance = round_trip.min(*distance);
+        if let Some((lower, upper)) = get_bounds(candidate) {
+            let bounds = zone_bounds.entry(candidate.zone).or_insert((lower, upper));
+            *bounds = (lower.min(bounds.0), upper.min(bounds.1));
         }
     }
-    let get_distance = |candidate: &Candidate| {
-        let distance = candidate.round_trip.or_else(|| zone_distances.get(candidate.zone).copied());
-        distance.filter(|_| !candidate.is_draining).unwrap_or(Duration::MAX)
+    let estimate_bounds = |candidate: &Candidate| {
+        let bounds = get_bounds(candidate).or_else(|| zone_bounds.get(candidate.zone).copied());
+        bounds.filter(|_| !candidate.is_draining).unwrap_or((Duration::MAX, Duration::MAX))
     };
-    let mut distances: Vec<_> = candidates.iter().map(get_distance).zip(0..).collect();
-    distances.sort_unstable();
-    let (mut ranking, mut tier, mut limit) = (Vec::new(), 0, None);
-    for (distance, index) in distances {
-        if limit.is_none_or(|limit| distance > limit) {
-            tier += u32::from(limit.is_some());
-            limit = Some(distance.saturating_add(DISTANCE_TOLERANCE.max(distance / 4)));
-        }
-        ranking.push((index, tier));
+    let mut remaining: Vec<_> = candidates.iter().map(estimate_bounds).zip(0..).collect();
+    let (mut ranking, mut tier) = (Vec::new(), 0);
+    while let Some(nearest) = remaining.iter().map(|((_, upper), _)| *upper).min() {
+        let limit = nearest.saturating_add(DISTANCE_TOLERANCE.max(nearest / 4));
+        let equals = remaining.extract_if(.., |((lower, _), _)| *lower <= limit);
+        ranking.extend(equals.map(|(_, index)| (index, tier)));
+        tier += 1;
     }
     ranking.sort_by_key(|&(index, tier): &(usize, u32)| {
         (candidates[index].is_draining, tier, candidates[index].priority)
@@ -97,46 +96,62 @@ pub fn plan_survey(candidates: &[Candidate]) -> Vec<usize> {
     ordered.into_iter().take(MAX_SURVEY_COUNT).map(|(.., index)| index).filter(is_closed).collect()
 }
 
-/// Returns the steps toward connections to the `gateway_count` best nodes that work.
-pub fn plan_connections(candidates: &[Candidate], gateway_count: usize, now: Instant) -> Plan {
-    let mut plan = Plan { ranking: rank_candidates(candidates), ..Plan::default() };
-    let is_in_use =
-        |candidate: &&Candidate| candidate.phase != Phase::Closed && !candidate.has_failed;
-    let mut free_count =
-        MAX_SURVEY_COUNT.saturating_sub(candidates.iter().filter(is_in_use).count());
-    let mut filled_count = 0;
-    for &(index, _) in &plan.ranking {
-        if filled_count == gateway_count {
-            break;
-        }
-        plan.retained_count += 1;
-        filled_count += match (candidates[index].phase, candidates[index].has_failed) {
-            (Phase::Open, false) => 1,
-            (Phase::Connecting { since }, false) => usize::from(now < since + HANDSHAKE_STAGGER),
-            (Phase::Closed, false) if free_count > 0 => {
-                free_count -= 1;
-                plan.dials.push(index);
-                1
-            }
-            (Phase::Closed, true) => {
-                plan.retries.push(index);
-                0
-            }
-            _ => 0,
+/// Returns the first `count` of `indexes`. If they share a zone, the last is the first of another, if there is one.
+pub fn take_members(
+    candidates: &[Candidate],
+    mut indexes: impl Iterator<Item = usize>,
+    count: usize,
+) -> Vec<usize> {
+    let mut members: Vec<_> = indexes.by_ref().take(count).collect();
+    if let [first, .., last] = members[..] {
+        let is_elsewhere = |index: &usize| {
+            candidates[*index].zone != candidates[first].zone && !candidates[*index].is_draining
         };
+        if !members.iter().any(is_elsewhere) {
+            members.pop();
+            members.push(indexes.find(is_elsewhere).unwrap_or(last));
+        }
     }
-    plan.retries.sort_by_key(|index| candidates[*index].attempted_at);
-    let (retained, others) = plan.ranking.split_at(plan.retained_count);
-    let is_distant =
-        |(index, _): &(usize, u32)| candidates[*index].round_trip > Some(DISTANCE_TOLERANCE);
-    if retained.iter().any(is_distant) && free_count > 0 {
-        let others = others.iter().map(|(index, _)| *index);
-        plan.exploration =
-            others.filter(|index| candidates[*index].phase == Phase::Closed).min_by_key(|index| {
-                (candidates[*index].attempted_at, candidates[*index].round_trip.is_some())
-            });
-    }
-    plan
+    members
+}
+
+/// Returns the steps toward connections to the `gateway_count` best nodes that accept them.
+pub fn plan_connections(candidates: &[Candidate], gateway_count: usize) -> Plan {
+    let ranking = rank_candidates(candidates);
+    let indexes = || ranking.iter().map(|(index, _)| *index);
+    let is_closed = |index: &usize| candidates[*index].phase == Phase::Closed;
+    let has_failed = |index: &usize| candidates[*index].has_failed;
+    let members = take_members(candidates, indexes().filter(|it| !has_failed(it)), gateway_count);
+    let would_be_member = |index: &usize| {
+        let indexes = indexes().filter(|other| other == index || !has_failed(other));
+        take_members(candidates, indexes, gateway_count).contains(index)
+    };
+    let retries = indexes().filter(|it| is_closed(it) && has_failed(it) && would_be_member(it));
+    let dial = members.iter().copied().find(is_closed);
+    let dial = dial.or_else(|| retries.min_by_key(|index| candidates[*index].attempted_at));
+    let is_distant = |index: &usize| {
+        candidates[*index].distance.as_ref().is_some_and(|it| *it.start() > DISTANCE_TOLERANCE)
+    };
+    // The last member may be distant by choice.
+    let exploration = members.iter().take(gateway_count - 1).any(is_distant).then(|| {
+        indexes().filter(is_closed).min_by_key(|index| {
+            (candidates[*index].attempted_at, candidates[*index].distance.is_some())
+        })
+    });
+    Plan { members, dial, exploration: exploration.flatten(), ranking }
+}
+
+/// Returns the node to try next while no connected one works. Nodes that have not failed come first,
+/// those of zones without a connection before the others.
+pub fn plan_search(candidates: &[Candidate], plan: &Plan) -> Option<usize> {
+    let is_in_use = |candidate: &&Candidate| candidate.phase != Phase::Closed;
+    let used_zones: Vec<_> = candidates.iter().filter(is_in_use).map(|it| it.zone).collect();
+    let closed = plan.ranking.iter().map(|(index, _)| (*index, &candidates[*index]));
+    let best = closed.filter(|(_, it)| !is_in_use(it)).min_by_key(|(index, it)| {
+        let attempted_at = it.attempted_at.filter(|_| !plan.members.contains(index));
+        (it.has_failed, !it.has_failed && used_zones.contains(&it.zone), attempted_at)
+    });
+    best.map(|(index, _)| index)
 }
 
 #[cfg(test)]
@@ -161,7 +176,7 @@ mod tests {
             zone: ZONES[index % 3],
             priority: generator.random(),
             is_draining: false,
-            round_trip: None,
+            distance: None,
             phase: Phase::Closed,
             has_failed: false,
             attempted_at: None,
@@ -178,19 +193,22 @@ mod tests {
         loop {
             for index in dials {
                 let round_trip = Duration::from_millis(if index % 3 == 0 { 1 } else { 20 });
-                (candidates[index].phase, candidates[index].round_trip) =
-                    (Phase::Open, Some(round_trip));
+                (candidates[index].phase, candidates[index].distance) =
+                    (Phase::Open, Some(round_trip..=round_trip));
                 *dial_count += 1;
             }
             let open_count = candidates.iter().filter(|it| it.is_healthy()).count();
             assert!(open_count <= MAX_SURVEY_COUNT, "open_count={open_count}");
             let ranking = rank_candidates(candidates).into_iter().map(|(index, _)| index);
-            let mut gateways: Vec<_> =
-                ranking.filter(|index| candidates[*index].is_healthy()).collect();
-            for index in gateways.split_off(3.min(gateways.len())) {
-                candidates[index].phase = Phase::Closed;
+            let healthy = ranking.filter(|index| candidates[*index].is_healthy());
+            let gateways = take_members(candidates, healthy, 3);
+            let plan = plan_connections(candidates, 3);
+            for (index, candidate) in candidates.iter_mut().enumerate() {
+                if !gateways.contains(&index) && !plan.members.contains(&index) {
+                    candidate.phase = Phase::Closed;
+                }
             }
-            dials = plan_connections(candidates, 3, Instant::now()).dials;
+            dials = Vec::from_iter(plan.dial.filter(|index| !candidates[*index].has_failed));
             if dials.is_empty() {
                 return gateways;
             }
@@ -206,7 +224,7 @@ mod tests {
             let survey = plan_survey(&candidates);
             let gateways = converge(&mut candidates, survey, &mut dial_count);
             let near_count = gateways.iter().take_while(|index| *index % 3 == 0).count();
-            assert_eq!((gateways.len(), near_count), (3, node_count.div_ceil(3).min(3)));
+            assert_eq!((gateways.len(), near_count), (3, node_count.div_ceil(3).min(2)));
             assert!(dial_count <= 7, "dial_count={dial_count}, node_count={node_count}");
         }
     }
@@ -222,7 +240,7 @@ mod tests {
                 .for_each(|index| client_counts[index] += 1);
         }
         assert!(
-            client_counts.iter().step_by(3).all(|count| (240..360).contains(count)),
+            client_counts.iter().step_by(3).all(|count| (150..250).contains(count)),
             "{client_counts:?}"
         );
     }
@@ -234,9 +252,10 @@ mod tests {
         let gateways = converge(&mut candidates, survey, &mut 0);
         (candidates[gateways[0]].phase, candidates[gateways[0]].has_failed) = (Phase::Closed, true);
         let mut dial_count = 0;
-        assert_eq!(converge(&mut candidates, Vec::new(), &mut dial_count)[..2], gateways[1..]);
+        let replaced = converge(&mut candidates, Vec::new(), &mut dial_count);
+        assert_eq!([replaced[0], replaced[2]], gateways[1..]);
         assert_eq!(dial_count, 1);
-        let retries = plan_connections(&candidates, 3, Instant::now()).retries;
+        let retries = Vec::from_iter(plan_connections(&candidates, 3).dial);
         assert_eq!(retries, gateways[..1]);
         candidates[gateways[0]].has_failed = false;
         assert_eq!(converge(&mut candidates, retries, &mut 0), gateways);
@@ -246,9 +265,10 @@ mod tests {
     fn measure_other_nodes_only_while_a_gateway_is_distant() {
         for (node_count, is_exploring) in [(5, true), (48, false)] {
             let mut candidates = build_cluster(node_count, 1);
+            candidates[3].is_draining = true;
             let survey = plan_survey(&candidates);
             converge(&mut candidates, survey, &mut 0);
-            let exploration = plan_connections(&candidates, 3, Instant::now()).exploration;
+            let exploration = plan_connections(&candidates, 3).exploration;
             assert_eq!(exploration.is_some(), is_exploring);
         }
     }

@@ -1,5 +1,7 @@
 //! Calls through mock gateways, in virtual time.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use jovial_types::{
     CollectionId, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, RowsBuilder, Timestamp,
 };
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::io::DuplexStream;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -21,9 +25,10 @@ use super::{Call, Connector, OverloadPolicy, Router};
 use crate::ClientConfig;
 use crate::retry::Effect;
 
+const NODE_COUNT: u32 = 12;
 const STALL_MILLIS: u64 = 3000;
 
-/// Two nodes. The first that gets a commit answers it after `STALL_MILLIS`.
+/// Nodes in three zones. The first that gets a commit answers it after `STALL_MILLIS`.
 #[derive(Clone, Debug, Default)]
 struct MockGateways {
     /// If set, every commit is refused with this retry-after.
@@ -33,6 +38,11 @@ struct MockGateways {
     stalled_node: Arc<OnceLock<NodeId>>,
     /// The durations of a service check on that node, and on the other.
     check_millis: (u64, u64),
+    /// The nodes that read nothing, and until when.
+    freezes: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    /// If set, every answer of every node is delayed by a random time up to this.
+    max_queue_delay: Arc<Mutex<Duration>>,
+    dial_count: Arc<AtomicUsize>,
 }
 
 impl MockGateways {
@@ -41,16 +51,31 @@ impl MockGateways {
         config.connector = Arc::new(self.clone());
         let router = Router::new(config, Purpose::Client, Handle::current());
         router.refresh_topology(Duration::from_secs(1)).await.unwrap();
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
         router
     }
 
+    fn freeze_nodes(&self, nodes: impl IntoIterator<Item = NodeId>, duration: Duration) {
+        self.freezes.lock().extend(nodes.into_iter().map(|node| (node, Instant::now() + duration)));
+    }
+
+    async fn wait_while_frozen(&self, node: NodeId) {
+        let resume_at = self.freezes.lock().get(&node).copied();
+        if let Some(resume_at) = resume_at {
+            tokio::time::sleep_until(resume_at).await;
+        }
+    }
+
     async fn serve_connection(self, node: NodeId, stream: DuplexStream) -> Option<()> {
+        let dial_index = self.dial_count.fetch_add(1, Ordering::Relaxed);
+        let mut generator = StdRng::seed_from_u64(dial_index as u64);
+        self.wait_while_frozen(node).await;
         let incoming = jovial_net::accept(stream, &Security::plaintext()).await.ok()?;
         let connection = incoming.welcome(Welcome { cluster_id: Some(0), node: Some(node) }).await;
         let (mut reader, sender) = connection.ok()?.split(MAX_FRAME_BYTES);
         loop {
             let RequestFrame { id, timeout_ms, request } = reader.receive().await.ok()?;
+            self.wait_while_frozen(node).await;
             if let Request::Data(DataRequest::Commit { .. }) = request {
                 self.timeouts_ms.lock().push(timeout_ms);
                 if let Some(retry_after) = self.retry_after {
@@ -73,9 +98,10 @@ impl MockGateways {
                 }
                 _ => Response::Data(DataResponse::Timestamp(Timestamp::MIN)),
             };
+            let queue_delay = self.max_queue_delay.lock().mul_f64(generator.random());
             let sender = sender.clone();
             tokio::spawn(async move {
-                tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+                tokio::time::sleep(Duration::from_millis(delay_millis) + queue_delay).await;
                 sender.send(&ResponseFrame::new(id, Ok(response))).ok()
             });
         }
@@ -95,10 +121,10 @@ fn build_topology() -> Topology {
     let build_entry = |id| NodeEntry {
         id: NodeId(id),
         address: format!("node-{id}:1"),
-        zone: String::new(),
+        zone: (id % 3).to_string(),
         state: NodeState::Active,
     };
-    Topology { nodes: [1, 2].map(build_entry).into(), ..Topology::default() }
+    Topology { nodes: (1..=NODE_COUNT).map(build_entry).collect(), ..Topology::default() }
 }
 
 fn build_commit(value_bytes: usize) -> Request {
@@ -142,6 +168,72 @@ async fn run_commit(
     let call = Call::new(GroupId(2), Effect::Sequenced, started_at + timeout).with_policy(policy);
     let result = router.call(call, &mut build_commit(1), |_| {}).await;
     (result.err().map(|failure| Error::from(failure).kind), started_at.elapsed())
+}
+
+/// Returns nodes that delay no commit by themselves, and a router that has settled on its gateways.
+async fn connect_to_prompt_nodes() -> (MockGateways, Arc<Router>) {
+    let gateways = MockGateways { stalled_node: Arc::new(NodeId(0).into()), ..Default::default() };
+    let router = gateways.connect_router().await;
+    gateways.dial_count.store(0, Ordering::Relaxed);
+    (gateways, router)
+}
+
+/// Starts a commit every 50 ms for `duration`. Returns the longest latency.
+async fn run_commits(router: &Arc<Router>, duration: Duration) -> Duration {
+    let commits = (0..duration.as_millis() as u64 / 50).map(async |index| {
+        tokio::time::sleep(Duration::from_millis(50 * index)).await;
+        let (kind, latency) = run_commit(router, OverloadPolicy::Wait, 20 * duration).await;
+        assert_eq!(kind, None);
+        latency
+    });
+    join_all(commits).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn leave_frozen_zone_within_70_ms_without_dial() {
+    for zone in 0..3 {
+        let (gateways, router) = connect_to_prompt_nodes().await;
+        let nodes = (1..=NODE_COUNT).filter(|id| id % 3 == zone).map(NodeId);
+        gateways.freeze_nodes(nodes, Duration::from_secs(60));
+        let latency = run_commits(&router, Duration::from_secs(2)).await;
+        assert!(latency < Duration::from_millis(70), "zone={zone}, latency={latency:?}");
+        assert_eq!(gateways.dial_count.load(Ordering::Relaxed), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn find_only_node_that_is_not_frozen() {
+    let (gateways, router) = connect_to_prompt_nodes().await;
+    let is_gateway = |node: &NodeId| router.list_gateways().iter().any(|it| it.node == *node);
+    let nodes = || (1..=NODE_COUNT).map(NodeId);
+    let live_node = nodes().find(|node| !is_gateway(node)).unwrap();
+    gateways.freeze_nodes(nodes().filter(|node| *node != live_node), Duration::from_secs(600));
+    run_commits(&router, Duration::from_secs(10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dial_once_at_most_while_all_nodes_stall() {
+    let (gateways, router) = connect_to_prompt_nodes().await;
+    gateways.freeze_nodes((1..=NODE_COUNT).map(NodeId), Duration::from_secs(3));
+    run_commits(&router, Duration::from_secs(10)).await;
+    let dial_count = gateways.dial_count.load(Ordering::Relaxed);
+    let send_count = gateways.timeouts_ms.lock().len();
+    assert!(dial_count <= 1 && send_count <= 202, "{dial_count} dials, {send_count} sends");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_gateways_while_all_nodes_queue() {
+    for max_delay_ms in [100, 500, 2000] {
+        let (gateways, router) = connect_to_prompt_nodes().await;
+        *gateways.max_queue_delay.lock() = Duration::from_millis(max_delay_ms);
+        run_commits(&router, Duration::from_secs(60)).await;
+        let dial_count = gateways.dial_count.load(Ordering::Relaxed);
+        let send_count = gateways.timeouts_ms.lock().len();
+        assert!(
+            dial_count <= 1 && send_count <= 1260,
+            "max_delay_ms={max_delay_ms}: {dial_count} dials, {send_count} sends of 1200 commits"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
