@@ -10,7 +10,7 @@ pub const MIN_BULK_BYTES: usize = 64 << 10;
 pub enum WorkClass {
     /// A commit under a lock, for which the tenant's other commits may be waiting.
     ReservedCommit,
-    /// A commit, an append or a staged chunk below `MIN_BULK_BYTES`.
+    /// A commit, an append or a staged chunk below `MIN_BULK_BYTES`, or the small read that a commit waits for.
     Write,
     /// Hold changes, appends without rows, descriptions and the other requests without rows.
     Maintenance,
@@ -22,6 +22,9 @@ pub enum WorkClass {
     Scan,
     BulkWrite,
 }
+
+/// A transaction's read of more key ranges waits with the other reads.
+const MAX_WRITE_CLASS_TARGET_COUNT: usize = 32;
 
 impl WorkClass {
     /// Returns `None` for a request that only waits for another client, and so takes no credit.
@@ -36,6 +39,12 @@ impl WorkClass {
             }
             DataRequest::Read(read) if read.query.updates_after.is_some() => Self::Listen,
             DataRequest::Read(read) if read.query.is_scan() => Self::Scan,
+            DataRequest::Read(read)
+                if read.query.options.precedes_commit
+                    && read.query.targets.len() <= MAX_WRITE_CLASS_TARGET_COUNT =>
+            {
+                Self::Write
+            }
             DataRequest::Read(_) => Self::Read,
             _ => Self::Maintenance,
         })

@@ -53,7 +53,7 @@ impl ReadRequest {
             ReadTime::Latest => true,
             ReadTime::At(_) => false,
             ReadTime::Freshest => {
-                self.query.updates_after.is_none() && !self.query.options.may_be_stale
+                self.query.updates_after.is_none() && !self.query.options.precedes_commit
             }
         }
     }
@@ -113,9 +113,9 @@ pub struct QueryOptions {
     /// same collections. The client turns it into the `history_version` of each target.
     #[serde(skip)]
     pub history_version: Option<u64>,
-    /// Lets a stale replica serve `Freshest`, which saves a round trip. It is for a read that a
-    /// precondition validates.
-    pub may_be_stale: bool,
+    /// The read is that of a transaction, whose precondition validates it. A stale replica may then
+    /// serve `Freshest`, which saves a round trip, and a small one has the priority of a commit.
+    pub precedes_commit: bool,
     /// The read belongs to a listen, which ends at the drop of a target. Its polls deliver the
     /// readable updates up to the drop, and then fail with `NotFound`.
     pub is_listen: bool,

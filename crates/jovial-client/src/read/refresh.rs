@@ -29,7 +29,7 @@ impl Client {
         }
         let commits = &self.shared.recent_commits;
         let last_commit = collections().map(|table| commits.get_last_commit(table.id())).max();
-        let options = QueryOptions { may_be_stale: true, ..QueryOptions::default() };
+        let options = QueryOptions { precedes_commit: true, ..QueryOptions::default() };
         let scan = self.scan_with(targets, ReadTime::Freshest, options).await?;
         let snapshot = scan.collect_rows(targets.len()).await?;
         Ok((Some(snapshot.timestamp) >= last_commit).then_some(snapshot))
@@ -53,7 +53,11 @@ impl Client {
                 result => return result,
             }
         }
-        self.read(targets, ReadTime::Latest).await
+        // A read that waits for a source must not keep the credits of commits.
+        let precedes_commit =
+            targets.iter().all(|it| it.collection.kind() == CollectionKind::Table);
+        let options = QueryOptions { precedes_commit, ..QueryOptions::default() };
+        self.read_with(targets, ReadTime::Latest, options).await
     }
 
     /// Keeps `snapshot` recent until `event` completes, so that the next refresh is quick.
