@@ -1,5 +1,7 @@
 # Which node a client asks
 
+[gateway-suspicion.md](gateway-suspicion.md) has since replaced the measure of distance and the rules for leaving a gateway.
+
 ## Problem
 
 Once any node forwards requests, the client's choice decides the latency. A follower in the client's zone completes
