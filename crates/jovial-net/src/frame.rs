@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::io;
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use jovial_types::schema::Converter;
 use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
@@ -32,9 +32,8 @@ pub(crate) fn encode_frame<T: Serialize + ?Sized>(
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     match converted {
         Some(payload) => buffer.extend_from_slice(&payload),
-        None => drop(
-            postcard::to_io(frame, BufMut::writer(&mut *buffer)).expect("frames are serializable"),
-        ),
+        None => postcard::serialize_with_flavor(frame, BufferOutput(buffer))
+            .expect("frames are serializable"),
     }
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     let payload_bytes = u32::try_from(payload.len()).expect("frames are below 4 GiB");
@@ -43,6 +42,32 @@ pub(crate) fn encode_frame<T: Serialize + ?Sized>(
     let header_checksum = crc32fast::hash(&header[..8]) ^ frame_index;
     header[8..].copy_from_slice(&header_checksum.to_le_bytes());
     Ok(buffer.len() - start)
+}
+
+/// Appends to a buffer. Most fields are a single byte, which it stores without a call.
+struct BufferOutput<'a>(&'a mut BytesMut);
+
+impl postcard::ser_flavors::Flavor for BufferOutput<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.extend_from_slice(&[byte]);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.extend_from_slice(&[*byte]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 #[cold]

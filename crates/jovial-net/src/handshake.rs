@@ -16,6 +16,7 @@ use tokio_util::either::Either;
 use crate::dial::{connect_to_any, list_socket_addresses, open_socket};
 use crate::frame::{HEADER_BYTES, Header, encode_frame};
 use crate::principal::read_principal;
+use crate::read_ahead::ReadAhead;
 use crate::security::{Credentials, PeerKind};
 use crate::stream::{Stream, Transport};
 use crate::version::{FrameRoots, Greeting};
@@ -153,8 +154,8 @@ async fn connect_tls(
         return Ok(Stream::Left(transport.0));
     };
     let name = ServerName::try_from(dns_name).expect("a DNS name");
-    let tls =
-        TlsConnector::from(credentials.client.clone()).connect(name.clone(), transport.0).await;
+    let connector = TlsConnector::from(credentials.client.clone());
+    let tls = connector.connect(name.clone(), ReadAhead::new(transport.0)).await;
     let tls = TlsStream::from(tls.map_err(convert_io_error)?);
     Ok(Stream::Right(Box::new(security.monitor_peer(tls, PeerKind::Server(name), &credentials))))
 }
@@ -228,8 +229,9 @@ async fn accept_tls(
         let protocols = alpn_protocols.iter().map(|protocol| protocol.as_bytes().to_vec());
         Arc::make_mut(&mut config).alpn_protocols = protocols.collect();
     }
-    let tls = TlsAcceptor::from(config).accept(transport.0).await.map_err(convert_io_error)?;
-    Ok(Stream::Right(Box::new(security.monitor_peer(tls.into(), PeerKind::Client, &credentials))))
+    let tls = TlsAcceptor::from(config).accept(ReadAhead::new(transport.0)).await;
+    let tls = TlsStream::from(tls.map_err(convert_io_error)?);
+    Ok(Stream::Right(Box::new(security.monitor_peer(tls, PeerKind::Client, &credentials))))
 }
 
 impl Incoming {

@@ -18,6 +18,7 @@
 //! ```
 
 mod address_map;
+mod buffer_size;
 mod dial;
 mod frame;
 mod handshake;
@@ -25,6 +26,7 @@ mod listener;
 mod multiplexer;
 mod pool;
 mod principal;
+mod read_ahead;
 mod reader;
 pub mod relay;
 mod resolver;

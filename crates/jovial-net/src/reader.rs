@@ -9,12 +9,9 @@ use jovial_types::schema::Converter;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
+use crate::buffer_size::BufferSize;
 use crate::frame::{HEADER_BYTES, Header};
-use crate::sender::MAX_IDLE_BUFFER_BYTES;
 use crate::stream::ReadHalf;
-
-const MIN_READ_BYTES: usize = 4 << 10;
-const MAX_READ_BYTES: usize = 256 << 10;
 
 /// Decodes frames. Its buffer grows with the bytes received, not with the length announced.
 ///
@@ -24,8 +21,8 @@ pub struct FrameReader {
     stream: ReadHalf,
     buffer: BytesMut,
     max_frame_bytes: usize,
-    /// The space offered to the next read, which follows the traffic.
-    read_bytes: usize,
+    /// The space offered to the next read.
+    read_size: BufferSize,
     last_frame_bytes: usize,
     next_frame_index: u32,
     /// Set if the other side has an earlier version.
@@ -43,7 +40,7 @@ impl FrameReader {
             stream,
             buffer,
             max_frame_bytes,
-            read_bytes: MIN_READ_BYTES,
+            read_size: BufferSize::default(),
             last_frame_bytes: 0,
             next_frame_index: 0,
             upgrade,
@@ -74,12 +71,12 @@ impl FrameReader {
 
     /// Waits for more bytes. Cancelling the call loses nothing.
     pub async fn fill_buffer(&mut self) -> io::Result<()> {
-        self.free_empty_buffer(4 * self.read_bytes);
+        self.free_empty_buffer(4 * self.read_size.get());
         let byte_count = poll_fn(|context| {
-            self.buffer.reserve(self.read_bytes);
+            self.buffer.reserve(self.read_size.get());
             let poll = pin!(self.stream.read_buf(&mut self.buffer)).poll(context);
             if poll.is_pending() {
-                self.free_empty_buffer(MAX_IDLE_BUFFER_BYTES);
+                self.free_empty_buffer(0);
             }
             poll
         })
@@ -87,8 +84,7 @@ impl FrameReader {
         if byte_count == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
         }
-        let decayed = self.read_bytes - self.read_bytes / 16;
-        self.read_bytes = decayed.max(2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        self.read_size.record_use(byte_count);
         Ok(())
     }
 

@@ -14,13 +14,12 @@ use serde::Serialize;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
+use crate::buffer_size::BufferSize;
 use crate::frame::encode_frame;
 use crate::stream::WriteHalf;
 
 /// How long queued frames may take to drain after the last sender is dropped.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// An empty buffer of this capacity is freed, since no budget counts it.
-pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 /// Queues frames in one buffer, so that frames queued together share one system call. It never
 /// blocks and works on any thread. The caller bounds the queue, with [`Self::queued_bytes`] or
@@ -46,7 +45,9 @@ struct Shared {
 struct State {
     /// `None` once the connection is closed.
     stream: Option<WriteHalf>,
+    /// It is freed whenever it is empty.
     buffer: BytesMut,
+    buffer_size: BufferSize,
     next_frame_index: u32,
     /// While set, only the writer task polls `stream`, so that its waker stays registered.
     is_task_writing: bool,
@@ -57,6 +58,7 @@ impl FrameSender {
         let state = State {
             stream: Some(stream),
             buffer: BytesMut::new(),
+            buffer_size: BufferSize::default(),
             next_frame_index: 0,
             is_task_writing: false,
         };
@@ -89,6 +91,9 @@ impl FrameSender {
         let mut state = self.shared().state.lock();
         if state.stream.is_none() {
             return Err(io::Error::new(io::ErrorKind::BrokenPipe, "connection closed"));
+        }
+        if state.buffer.capacity() == 0 {
+            state.buffer = BytesMut::with_capacity(state.buffer_size.get());
         }
         let frame_index = state.next_frame_index;
         let frame_bytes =
@@ -183,15 +188,14 @@ impl Shared {
 impl State {
     fn poll_write_buffer(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else { return Poll::Ready(Ok(())) };
+        self.buffer_size.record_use(self.buffer.len());
         while !self.buffer.is_empty() {
             match ready!(Pin::new(&mut *stream).poll_write(context, &self.buffer))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 byte_count => self.buffer.advance(byte_count),
             }
         }
-        if self.buffer.try_reclaim(MAX_IDLE_BUFFER_BYTES) {
-            self.buffer = BytesMut::new();
-        }
+        self.buffer = BytesMut::new();
         Pin::new(stream).poll_flush(context)
     }
 }

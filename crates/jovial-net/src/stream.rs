@@ -9,6 +9,7 @@ use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
+use crate::read_ahead::ReadAhead;
 use crate::security::MonitoredStream;
 use crate::version::FrameRoots;
 use crate::{Channel, FrameReader, FrameSender, RemoteProcess, Welcome};
@@ -19,7 +20,7 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 type SocketOrChannel = Either<TcpStream, Either<Channel, DuplexStream>>;
-pub(crate) type Stream = Either<SocketOrChannel, Box<MonitoredStream<SocketOrChannel>>>;
+pub(crate) type Stream = Either<SocketOrChannel, Box<MonitoredStream<ReadAhead<SocketOrChannel>>>>;
 
 /// What carries a connection: a socket of its own, or a channel of a relay's.
 pub struct Transport(pub(crate) SocketOrChannel);
@@ -65,7 +66,7 @@ impl Connection {
     pub fn is_relayed(&self) -> bool {
         let transport = match &self.stream {
             Stream::Left(transport) => transport,
-            Stream::Right(tls) => tls.inner.get_ref().0,
+            Stream::Right(tls) => &tls.inner.get_ref().0.inner,
         };
         matches!(transport, Either::Right(Either::Left(_)))
     }
@@ -79,7 +80,7 @@ impl Connection {
     fn get_socket(&mut self) -> Option<&mut TcpStream> {
         let transport = match &mut self.stream {
             Stream::Left(transport) => transport,
-            Stream::Right(tls) => tls.inner.get_mut().0,
+            Stream::Right(tls) => &mut tls.inner.get_mut().0.inner,
         };
         match transport {
             Either::Left(socket) => Some(socket),
