@@ -251,6 +251,11 @@ impl StoredFile {
         self.get_or_load(CacheKey::Frame(handle.offset), || self.read_frame(handle))
     }
 
+    /// Returns a frame if the cache has it. It never waits for another thread's read.
+    pub fn find_cached_frame(&self, handle: FrameHandle) -> Option<Bytes> {
+        self.store.blocks.get(&(self.id, CacheKey::Frame(handle.offset)))
+    }
+
     pub fn get_or_load(
         &self,
         key: CacheKey,

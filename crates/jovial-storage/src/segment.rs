@@ -145,8 +145,16 @@ impl Segment {
 
     /// Returns the rows in the order of `view`, consolidated. The first call sorts them.
     pub fn get_index(&self, view: View) -> &Index {
-        let view = if self.bounds.is_single() { View::Key } else { view };
+        let view = self.get_stored_view(view);
         self.indexes.get_or_init(Box::default)[view as usize].get_or_init(|| self.build_index(view))
+    }
+
+    pub fn has_index(&self, view: View) -> bool {
+        self.indexes.get().is_some_and(|it| it[self.get_stored_view(view) as usize].get().is_some())
+    }
+
+    fn get_stored_view(&self, view: View) -> View {
+        if self.bounds.is_single() { View::Key } else { view }
     }
 
     fn build_index(&self, view: View) -> Index {

@@ -26,6 +26,8 @@ pub(crate) struct Source {
     storage: Storage,
     /// The commit timestamp, if the rows are stored under a stage without their own.
     timestamp: Option<Timestamp>,
+    /// Its cursors in key order fail instead of reading the disk.
+    pub is_cache_only: bool,
 }
 
 enum ExtentInput<'a> {
@@ -59,11 +61,15 @@ impl Extent<'_> {
 
 impl Source {
     pub fn from_segment(segment: Arc<Segment>, timestamp: Option<Timestamp>) -> Self {
-        Self { storage: Storage::Segment(segment), timestamp }
+        Self { storage: Storage::Segment(segment), timestamp, is_cache_only: false }
     }
 
     pub fn from_run(batch: Arc<BatchFile>, run_index: usize, timestamp: Option<Timestamp>) -> Self {
-        Self { storage: Storage::Run { batch, run_index, replacements: None }, timestamp }
+        Self {
+            storage: Storage::Run { batch, run_index, replacements: None },
+            timestamp,
+            is_cache_only: false,
+        }
     }
 
     /// Returns a reader of a run's stored blocks in key order, and the bounds of their timestamps.
@@ -137,6 +143,14 @@ impl Source {
         })
     }
 
+    /// Returns the bytes that a cursor on `view` must filter or sort before its first update.
+    pub fn count_unindexed_bytes(&self, view: View) -> usize {
+        match &self.storage {
+            Storage::Segment(segment) if !segment.has_index(view) => segment.row_bytes(),
+            _ => 0,
+        }
+    }
+
     /// Returns the size of a source in memory, and `None` for one on disk.
     pub fn memory_bytes(&self) -> Option<usize> {
         match &self.storage {
@@ -176,7 +190,7 @@ impl Source {
         let cursor = match &self.storage {
             Storage::Segment(segment) => Cursor::open_segment(segment.clone(), view, start),
             Storage::Run { batch, run_index, replacements } => {
-                open_run(batch, *run_index, replacements, view, start)?
+                open_run(batch, *run_index, replacements, (view, start), self.is_cache_only)?
             }
         };
         Ok(cursor.map(|cursor| cursor.with_timestamp(self.timestamp)))
@@ -187,8 +201,8 @@ fn open_run(
     batch: &BatchFile,
     run_index: usize,
     replacements: &BlockReplacements,
-    view: View,
-    start: Option<Update<'_>>,
+    (view, start): (View, Option<Update<'_>>),
+    is_cache_only: bool,
 ) -> Result<Option<Cursor>> {
     let run = &batch.runs[run_index];
     let create_reader = |section| SectionReader::new(batch.file.clone(), section);
@@ -202,6 +216,7 @@ fn open_run(
     };
     let mut reader = create_reader(*section);
     reader.replacements.clone_from(replacements);
+    reader.is_cache_only = is_cache_only;
     if let Some(start) = &start {
         reader.seek(view.order(), start)?;
     }

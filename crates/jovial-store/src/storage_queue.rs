@@ -8,7 +8,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use jovial_core::Caller;
 use jovial_core::gateway::Permit;
@@ -25,6 +25,8 @@ use crate::responder::ClientHandle;
 const MAX_INLINE_TASK_COUNT: usize = 256;
 /// While the data thread is busy.
 const MAX_BUSY_INLINE_TASK_COUNT: usize = 64;
+/// After this long, a batch leaves even cached ranges to the read threads, which serve tenants in turn.
+const CACHED_READ_TIMEOUT: Duration = Duration::from_micros(500);
 
 pub enum StorageTask {
     Command(GroupId, StorageCommand),
@@ -41,7 +43,7 @@ pub struct ReadTask {
 
 impl StorageTask {
     /// Returns the client for which it queued a response. The caller flushes its sender.
-    fn run(self, member: &Member) -> Option<Arc<ClientHandle>> {
+    fn run(self, member: &Member, batch_started_at: Instant) -> Option<Arc<ClientHandle>> {
         match self {
             Self::Command(group, StorageCommand::SendSnapshot { to, is_optional, header }) => {
                 let source = member.engine.open_snapshot(group);
@@ -52,29 +54,36 @@ impl StorageTask {
                 member.snapshots.start_transfer(group, to, false, Default::default(), source)
             }
             Self::Command(group, command) => member.engine.execute(group, command),
-            Self::Read(read) => return read.start(member),
+            Self::Read(read) => return read.start(member, batch_started_at),
         }
         None
     }
 }
 
 impl ReadTask {
-    fn start(self, member: &Member) -> Option<Arc<ClientHandle>> {
+    fn start(self, member: &Member, batch_started_at: Instant) -> Option<Arc<ClientHandle>> {
         let is_scan = self.query.is_scan();
         let read = member.engine.pin_read(self.group, self.timestamp, self.query);
+        let is_move =
+            matches!(self.reader, Reader::Plane { caller: Caller { gateway: None, .. }, .. });
+        let page = if !is_move && read.is_cheap() {
+            read.read_page()
+        } else if !is_move
+            && batch_started_at.elapsed() < CACHED_READ_TIMEOUT
+            && let Some(page) = read.find_cached_page()
+        {
+            Ok(page)
+        } else {
+            member.reads.submit(read, is_scan, self.reader, self.permit);
+            return None;
+        };
         match self.reader {
-            Reader::Client(responder) if read.is_cheap() => {
-                let page = reads::check_congestion(&responder).and_then(|()| read.read_page());
+            Reader::Client(responder) => {
+                let page = reads::check_congestion(&responder).and(page);
                 Some(responder.respond(reads::convert_page(page)))
             }
-            reader @ Reader::Plane { caller: Caller { gateway: Some(_), .. }, .. }
-                if read.is_cheap() =>
-            {
-                reader.deliver_page(read.read_page());
-                None
-            }
             reader => {
-                member.reads.submit(read, is_scan, reader, self.permit);
+                reader.deliver_page(page);
                 None
             }
         }
@@ -91,7 +100,10 @@ impl StorageQueue {
     pub fn start(member: Arc<Member>) -> io::Result<Self> {
         let shared = member.clone();
         let submitted = BatchQueue::start("apply", move |batches: &mut Vec<Vec<StorageTask>>| {
-            for client in batches.drain(..).flatten().filter_map(|task| task.run(&shared)) {
+            let started_at = Instant::now();
+            for client in
+                batches.drain(..).flatten().filter_map(|task| task.run(&shared, started_at))
+            {
                 client.sender.flush();
             }
             Duration::MAX
@@ -112,7 +124,9 @@ impl StorageQueue {
         let max_count =
             if should_offload { MAX_BUSY_INLINE_TASK_COUNT } else { MAX_INLINE_TASK_COUNT };
         if self.submitted.is_idle() && self.batch.len() <= max_count {
-            let clients = self.batch.drain(..).filter_map(|task| task.run(&self.member));
+            let started_at = Instant::now();
+            let clients =
+                self.batch.drain(..).filter_map(|task| task.run(&self.member, started_at));
             return clients.for_each(handle_client);
         }
         self.submitted.push(take_items(&mut self.batch));

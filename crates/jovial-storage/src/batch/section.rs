@@ -18,6 +18,8 @@ use crate::file_store::{FileWriter, StoredFile};
 use crate::frame::{self, FrameHandle, PREFIX_BYTES};
 use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
+/// A short range may end in the block after its first.
+const CACHED_BLOCKS_PER_SEEK: u8 = 2;
 const KEY_PREFIX_BYTES: usize = 28;
 const INDEX_ENTRY_BYTES: usize = KEY_PREFIX_BYTES + 20;
 
@@ -158,8 +160,10 @@ pub(crate) struct SectionReader {
     next_block_index: usize,
     /// The index page that was used last, and its position among the pages.
     page: Option<(usize, Bytes)>,
-    /// Only the block that a seek found is cached, so that a scan evicts nothing.
-    has_seeked: bool,
+    /// How many more blocks are cached. Only those just after a seek are, so that a scan evicts nothing.
+    cached_block_count: u8,
+    /// A frame that is not cached fails with `Aborted`.
+    pub is_cache_only: bool,
     /// The size of the blocks returned so far, which an invalid index could make exceed the section.
     read_bytes: u64,
 }
@@ -172,7 +176,8 @@ impl SectionReader {
             section,
             next_block_index: 0,
             page: None,
-            has_seeked: false,
+            cached_block_count: 0,
+            is_cache_only: false,
             read_bytes: 0,
         }
     }
@@ -197,7 +202,7 @@ impl SectionReader {
                 high = middle;
             }
         }
-        (self.next_block_index, self.has_seeked) = (low, true);
+        (self.next_block_index, self.cached_block_count) = (low, CACHED_BLOCKS_PER_SEEK);
         Ok(())
     }
 
@@ -226,7 +231,7 @@ impl SectionReader {
 
     /// Returns the key at `fraction` of the bytes of a block.
     pub fn read_key(&mut self, block_index: usize, fraction: f64) -> Result<Vec<u8>> {
-        (self.next_block_index, self.has_seeked, self.read_bytes) = (block_index, false, 0);
+        (self.next_block_index, self.cached_block_count, self.read_bytes) = (block_index, 0, 0);
         let block = self.read_next_block()?.unwrap_or_default();
         let mut span = self.decode_update(&block, 0)?;
         while span.end < block.len() && span.end as f64 <= fraction * block.len() as f64 {
@@ -262,7 +267,7 @@ impl SectionReader {
             Some((loaded_index, page)) if *loaded_index == page_index => page,
             _ => {
                 let offset = root.offset + page_index as u64 * u64::from(root.length);
-                let page = self.file.read_cached_frame(FrameHandle { offset, ..root })?;
+                let page = self.read_frame(FrameHandle { offset, ..root }, true)?;
                 &self.page.insert((page_index, page)).1
             }
         };
@@ -287,14 +292,21 @@ impl SectionReader {
     fn read_block(&self, handle: FrameHandle, uses_cache: bool) -> Result<Bytes> {
         match self.replacements.as_ref().and_then(|it| it.get(&handle.offset)) {
             Some(payload) => Ok(payload.clone()),
-            None if uses_cache => self.file.read_cached_frame(handle),
-            None => self.file.read_frame(handle),
+            None => self.read_frame(handle, uses_cache),
         }
+    }
+
+    fn read_frame(&self, handle: FrameHandle, uses_cache: bool) -> Result<Bytes> {
+        if self.is_cache_only {
+            return self.file.find_cached_frame(handle).ok_or(StorageError::Aborted(String::new()));
+        }
+        if uses_cache { self.file.read_cached_frame(handle) } else { self.file.read_frame(handle) }
     }
 
     pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
         while let Some(handle) = self.locate_next_block()? {
-            let uses_cache = std::mem::take(&mut self.has_seeked);
+            let uses_cache = self.cached_block_count > 0;
+            self.cached_block_count -= u8::from(uses_cache);
             let block = self.read_block(handle, uses_cache)?;
             if !block.is_empty() || self.replacements.is_none() {
                 return Ok(Some(block));

@@ -27,15 +27,20 @@ use crate::version::Version;
 
 /// The most memtable bytes that a cheap read sorts.
 const CHEAP_READ_BYTES: usize = 16 << 10;
+/// The most bytes that a read from memory sorts or seeks in, and the most that it passes over.
+const CACHED_READ_BYTES: usize = 128 << 10;
+const CACHED_SCAN_BYTES: usize = 32 << 10;
 /// The scanned bytes that opening a source counts as, unless the next page must open it again.
 const SEEK_COST_BYTES: usize = 2 << 10;
 
+#[derive(Clone)]
 struct PinnedCollection {
     sources: Vec<Source>,
     /// The owners whose runs in the pinned version are not in `sources` yet.
     aliases: Vec<Alias>,
 }
 
+#[derive(Clone)]
 struct PinnedData {
     /// In the order of their first targets.
     collections: Vec<PinnedCollection>,
@@ -82,6 +87,34 @@ impl PinnedRead {
         let memory_bytes: Option<usize> = sources.map(Source::memory_bytes).sum();
         memory_bytes.is_some_and(|byte_count| byte_count <= CHEAP_READ_BYTES)
             && data.collections.iter().all(|collection| collection.aliases.is_empty())
+    }
+
+    /// Returns the page of a short read of contents, if the memtables and the block cache have it.
+    /// That needs no disk access, and less time than handing the read to another thread.
+    pub fn find_cached_page(&self) -> Option<ReadPage> {
+        let Query { targets, updates_after, .. } = &self.query;
+        let is_short =
+            targets.len() * SEEK_COST_BYTES <= CACHED_SCAN_BYTES && !self.query.is_scan();
+        let mut data =
+            self.data.as_ref().ok().filter(|_| is_short && updates_after.is_none())?.clone();
+        let mut byte_count = 0;
+        for (_, index) in &data.targets {
+            let PinnedCollection { sources, aliases } = &mut data.collections[*index];
+            data.version.collect_runs(&std::mem::take(aliases), data.window, sources);
+            for source in sources {
+                source.is_cache_only = true;
+                byte_count += SEEK_COST_BYTES
+                    + source.count_unindexed_bytes(choose_view(source, self.timestamp));
+            }
+        }
+        if byte_count > CACHED_READ_BYTES {
+            return None;
+        }
+        let page = ReadPage::new(self.timestamp, &self.query);
+        let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
+        page.max_scanned_bytes = page.max_scanned_bytes.min(byte_count + CACHED_SCAN_BYTES);
+        read_contents(data, &self.query, &mut page).ok()?;
+        Some(page.finish()).filter(|page| page.next.is_none())
     }
 
     /// Returns the page. Blocks on I/O unless [`PinnedRead::is_cheap`].

@@ -19,12 +19,22 @@ pub(super) struct PageBuilder<'a> {
     chunk: Option<(u32, Timestamp, RowsBuilder)>,
     byte_count: usize,
     pub scanned_bytes: usize,
+    /// The `scanned_bytes` at which the page ends.
+    pub max_scanned_bytes: usize,
     can_split_counts: bool,
 }
 
 impl<'a> PageBuilder<'a> {
     pub fn new(tuning: &'a Tuning, page: ReadPage, can_split_counts: bool) -> Self {
-        Self { tuning, page, chunk: None, byte_count: 0, scanned_bytes: 0, can_split_counts }
+        Self {
+            tuning,
+            page,
+            chunk: None,
+            byte_count: 0,
+            scanned_bytes: 0,
+            max_scanned_bytes: tuning.page_scan_bytes,
+            can_split_counts,
+        }
     }
 
     pub fn add_update(
@@ -84,7 +94,7 @@ impl<'a> PageBuilder<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.has_enough_rows() || self.scanned_bytes >= self.tuning.page_scan_bytes
+        self.has_enough_rows() || self.scanned_bytes >= self.max_scanned_bytes
     }
 
     pub fn set_cursor(&mut self, target_index: u32, update: &Update<'_>) {

@@ -175,3 +175,22 @@ fn scan_large_timestamps_once_for_each_shard() {
         assert!(read_bytes < 5 * table_bytes, "read_bytes={read_bytes}, table_bytes={table_bytes}");
     }
 }
+
+#[test]
+fn read_short_range_from_memory_once_its_blocks_are_cached() {
+    let node = TestEngine::new();
+    node.write_keys(0..5000, 1, 1);
+    node.write_checkpoint(1);
+    node.write_keys(1000..1010, 2, -1);
+    let pin_read = |start: u32, end: u32| {
+        let mut query = query_table(TABLE);
+        query.targets[0].range =
+            KeyRange::new(start.to_be_bytes().to_vec(), end.to_be_bytes().to_vec());
+        node.engine.pin_read(GROUP, Timestamp(2), query)
+    };
+    for (start, end, is_cached) in [(1000, 1040, true), (3000, 3070, true), (2000, 2900, false)] {
+        assert_eq!(pin_read(start, end).find_cached_page(), None);
+        let page = pin_read(start, end).read_page().unwrap();
+        assert_eq!(pin_read(start, end).find_cached_page(), is_cached.then_some(page));
+    }
+}

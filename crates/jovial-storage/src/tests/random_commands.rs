@@ -171,7 +171,10 @@ impl Simulation {
     fn finish_pinned_reads(&mut self) {
         for (read, expected) in self.pinned_reads.drain(..) {
             let (is_cheap, read_bytes) = (read.is_cheap(), self.node.disk.lock().read_bytes);
+            let cached_page = read.find_cached_page();
+            assert_eq!(read_bytes, self.node.disk.lock().read_bytes);
             let page = read.allow_split_counts().read_page().unwrap();
+            assert!(cached_page.is_none_or(|cached_page| cached_page == page));
             let rows: Vec<_> = list_page_rows(&page).collect();
             assert!(if page.next.is_some() {
                 expected.starts_with(&rows)
