@@ -4,6 +4,7 @@
 //! through [`LocalCluster`].
 
 mod admin;
+mod available_memory;
 mod credentials;
 mod local;
 mod port;
@@ -11,6 +12,7 @@ mod process;
 mod revocation;
 
 pub use admin::{AdminClient, initialize_cluster};
+pub use available_memory::read_available_memory_bytes;
 pub use credentials::CertificateAuthority;
 pub use local::{ClusterOptions, LocalCluster};
 pub use port::ReservedPort;

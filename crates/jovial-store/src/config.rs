@@ -1,5 +1,6 @@
 //! The settings of a node.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use jovial_proto::control::NodeAddress;
 use serde::Deserialize;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+const MIN_DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 
 /// The keys of a configuration file, which are also the options of `jovial store`.
 #[derive(Clone, Debug, Deserialize)]
@@ -31,7 +33,11 @@ pub struct StoreConfig {
     pub marker_dir: PathBuf,
     /// The resident memory of the process. Caches, memtables, Raft logs, requests, responses and
     /// collections have at most a share each, and logs and memtables give way near the limit.
-    pub memory_limit: ByteSize,
+    /// The default is 1 GiB, and grows with the collections and holds.
+    pub memory_limit: Option<ByteSize>,
+    /// The memory of the machine or the container, of which the default limit takes at most three quarters.
+    #[serde(skip)]
+    pub available_memory_bytes: u64,
     /// The bytes per second of all outgoing snapshots together.
     pub snapshot_rate: ByteSize,
     /// How long a node may be silent before its replicas are rebuilt on others.
@@ -60,7 +66,8 @@ impl Default for StoreConfig {
             data_dir: None,
             zone: String::new(),
             marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
-            memory_limit: ByteSize::gib(1),
+            memory_limit: None,
+            available_memory_bytes: jovial_cluster::read_available_memory_bytes() as u64,
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             relay_packet_rate: 750 * core_count.min(16) as u32,
@@ -81,9 +88,16 @@ impl StoreConfig {
         self.client_threads == 0
     }
 
-    /// Returns `1 / divisor` of the memory limit, in bytes.
+    /// Returns the memory limit in bytes without collections and holds, and the most that they raise it to.
+    pub fn get_memory_limit_range(&self) -> RangeInclusive<u64> {
+        let min_bytes = self.memory_limit.unwrap_or(MIN_DEFAULT_MEMORY_LIMIT).0;
+        let max_bytes = self.memory_limit.map_or(self.available_memory_bytes / 4 * 3, |it| it.0);
+        min_bytes..=max_bytes.max(min_bytes)
+    }
+
+    /// Returns `1 / divisor` of the least memory limit, in bytes.
     pub(crate) fn get_memory_share(&self, divisor: u64) -> usize {
-        usize::try_from(self.memory_limit.0 / divisor).unwrap_or(usize::MAX)
+        usize::try_from(self.get_memory_limit_range().start() / divisor).unwrap_or(usize::MAX)
     }
 
     /// Checks each setting. Reads no file.
@@ -99,10 +113,10 @@ impl StoreConfig {
                 .is_ok_and(|address: std::net::SocketAddr| address.ip().is_unspecified()),
             "other machines cannot connect to {advertised}: pass --advertise HOST:PORT"
         );
+        let memory_limit = self.memory_limit.unwrap_or(MIN_DEFAULT_MEMORY_LIMIT);
         ensure!(
-            self.memory_limit >= MIN_MEMORY_LIMIT,
-            "memory-limit is too low: memory-limit={}, minimum={MIN_MEMORY_LIMIT}",
-            self.memory_limit
+            memory_limit >= MIN_MEMORY_LIMIT,
+            "memory-limit is too low: memory-limit={memory_limit}, minimum={MIN_MEMORY_LIMIT}"
         );
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
         ensure!(self.relay_packet_rate > 0, "relay-packet-rate must be above 0");

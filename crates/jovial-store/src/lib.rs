@@ -52,4 +52,5 @@ mod write_pressure;
 mod writes;
 
 pub use config::StoreConfig;
+pub use memory::{MemoryUsage, get_memory_usage};
 pub use node::{NodeHandle, run_store};

@@ -1,12 +1,17 @@
 //! The thread that writes the log. All commands that arrive during one sync share the next.
+//!
+//! A sync takes as much CPU time as several commits, and a commit waits for one. So under pressure, syncs
+//! start at most once in the policy's background interval.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use jovial_core::replica::LogCommand;
 use jovial_core::{Input, PlaneKind};
+use jovial_link::MIN_PAUSE;
 use jovial_log::{Log, LogError};
 
+use crate::batching::Batching;
 use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 use crate::plane::PlaneMailboxes;
@@ -16,6 +21,7 @@ pub fn run_log_writer(
     mut log: Log,
     commands: &Mailbox<LogCommand>,
     planes: &PlaneMailboxes,
+    batching: &Batching,
     counters: &Counters,
 ) -> LogError {
     let mut batch = Vec::new();
@@ -37,5 +43,10 @@ pub fn run_log_writer(
             }
         }
         batch.clear();
+        let pause =
+            batching.get_policy().get_background_interval().saturating_sub(started_at.elapsed());
+        if pause >= MIN_PAUSE {
+            std::thread::sleep(pause);
+        }
     }
 }

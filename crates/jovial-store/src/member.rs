@@ -28,7 +28,7 @@ use crate::frontier::{FrontierDriver, FrontierEvent};
 use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
-use crate::memory::monitor_memory;
+use crate::memory::{STATE_SHARE_DIVISOR, monitor_memory};
 use crate::node::Node;
 use crate::offload::run_offloadable;
 use crate::plane::{PlaneDriver, PlaneMailboxes};
@@ -87,7 +87,8 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
-        control.set_collection_memory(node.config.memory_limit.0 / 2);
+        let memory_limit_range = node.config.get_memory_limit_range();
+        control.set_collection_memory(memory_limit_range.end() / STATE_SHARE_DIVISOR);
         let mut data = DataPlane::new(&create_config(), now, restored, topology);
         let max_bytes = node.config.get_memory_share(16);
         let limits = AdmissionLimits { max_bytes, ..AdmissionLimits::default() };
@@ -116,11 +117,12 @@ impl Member {
                 log,
                 &member.log_commands,
                 &member.planes,
+                &member.batching,
                 &counters,
             ));
         })?;
         tokio::spawn(measure_load(member.clone()));
-        tokio::spawn(monitor_memory(member.planes.clone(), node.config.memory_limit.0));
+        tokio::spawn(monitor_memory(member.planes.clone(), memory_limit_range));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 

@@ -71,7 +71,6 @@ type SharedSamples = Arc<Mutex<Samples>>;
 async fn main() -> Result<()> {
     let options = Options::parse();
     let mut cluster = TestCluster::start_with(3, |cluster| {
-        cluster.store_arguments.push("--memory-limit=20GiB".into());
         cluster.executable = options.executable.clone().unwrap_or(cluster.executable.clone())
     });
     let mut config = ClientConfig::new(cluster.addresses());

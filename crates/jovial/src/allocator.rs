@@ -4,6 +4,8 @@
 //! for milliseconds. That was three quarters of the data thread's stalls while its heap grew. See
 //! journal/isolation.md.
 
+mod thread_cache;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
 use std::fs::File;
@@ -13,9 +15,10 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use jovial_cluster::read_memory_field;
+use jovial_store::{MemoryUsage, get_memory_usage};
 use libmimalloc_sys::{mi_collect, mi_is_in_heap_region, mi_option_set_default, mi_option_t};
-use mimalloc::MiMalloc;
+
+use self::thread_cache::{CachedMiMalloc, enable_thread_caches};
 
 #[global_allocator]
 static ALLOCATOR: ProcessAllocator = ProcessAllocator;
@@ -73,7 +76,7 @@ macro_rules! call_allocator {
     ($is_system:expr, $method:ident($($argument:ident),+)) => {
         // SAFETY: the caller's contract is that of both allocators.
         unsafe {
-            if $is_system { System.$method($($argument),+) } else { MiMalloc.$method($($argument),+) }
+            if $is_system { System.$method($($argument),+) } else { CachedMiMalloc.$method($($argument),+) }
         }
     };
 }
@@ -93,15 +96,8 @@ unsafe impl GlobalAlloc for ProcessAllocator {
         if is_system == is_system_size(new_size) {
             return call_allocator!(is_system, realloc(block, layout, new_size));
         }
-        // SAFETY: the caller guarantees that `new_size` makes a valid layout, and that `block` has `layout`.
-        unsafe {
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-            if !new_block.is_null() {
-                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                self.dealloc(block, layout);
-            }
-            new_block
-        }
+        // SAFETY: the caller's contract is the same.
+        unsafe { move_block(self, block, layout, new_size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -109,7 +105,26 @@ unsafe impl GlobalAlloc for ProcessAllocator {
     }
 }
 
-/// Configures the process for a store node that may use `limit_bytes` of memory.
+/// Reallocates `block` by copying it. Its contract is that of [`GlobalAlloc::realloc`].
+unsafe fn move_block(
+    allocator: &impl GlobalAlloc,
+    block: *mut u8,
+    layout: Layout,
+    new_size: usize,
+) -> *mut u8 {
+    // SAFETY: the caller guarantees that `new_size` makes a valid layout, and that `block` has `layout`.
+    unsafe {
+        let new_block =
+            allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+        if !new_block.is_null() {
+            new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+            allocator.dealloc(block, layout);
+        }
+        new_block
+    }
+}
+
+/// Configures the process for a store node that may use at least `limit_bytes` of memory.
 pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
     if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
         if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
@@ -121,21 +136,24 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
         return Ok(());
     }
     set_purge_delay_ms(HUGE_PAGE_PURGE_DELAY_MS);
-    let prefaulted_range = MIN_PREFAULTED_RESIDENT_BYTES..limit_bytes / 8 * 5;
-    let keep_headroom = move || {
+    enable_thread_caches();
+    let keep_headroom = || {
         // Without an idle core, the headroom only takes CPU time from requests.
         // SAFETY: the call takes no pointer. On Linux it affects no other thread.
         unsafe { nix::libc::nice(19) };
         let mut touched_range = 0..0;
-        while let Some(resident_bytes) = read_memory_field(std::process::id(), "VmRSS:") {
-            if prefaulted_range.contains(&resident_bytes) {
+        loop {
+            std::thread::sleep(PREFAULT_INTERVAL);
+            let Some(MemoryUsage { resident_bytes, limit_bytes }) = get_memory_usage() else {
+                continue;
+            };
+            if (MIN_PREFAULTED_RESIDENT_BYTES..limit_bytes / 8 * 5).contains(&resident_bytes) {
                 touched_range = prefault_headroom(touched_range);
             } else if resident_bytes > limit_bytes / 4 * 3 {
                 // SAFETY: any thread may call it. It returns the free memory of all threads' arenas.
                 unsafe { mi_collect(true) };
                 touched_range = 0..0;
             }
-            std::thread::sleep(PREFAULT_INTERVAL);
         }
     };
     std::thread::Builder::new().name("prefault".into()).spawn(keep_headroom).map(drop)

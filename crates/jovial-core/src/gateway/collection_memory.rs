@@ -11,6 +11,9 @@ use crate::catalog::CatalogView;
 /// What a collection takes on a node that has its partition, the catalog and the copies of that.
 const COLLECTION_BYTES: u64 = 1280;
 const BYTES_PER_NAME_BYTE: u64 = 5;
+const TYPICAL_NAME_BYTES: u64 = 32;
+/// With its lag or its unlogged timestamp, and its part of a checkpoint.
+const HOLD_BYTES: u64 = 40;
 /// Only a drop or an operator ends the refusal. It is `overloaded` like that of a quota, since an
 /// earlier send of the request may have passed.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
@@ -20,6 +23,12 @@ pub struct CollectionMemory {
     limit_bytes: Option<u64>,
     /// The number of collections, and their memory, when they were last summed.
     measured: (u64, u64),
+}
+
+/// Returns the memory of a node that has all `collection_count` collections, and `hold_count` holds.
+pub fn estimate_state_bytes(collection_count: usize, hold_count: usize) -> u64 {
+    collection_count as u64 * (COLLECTION_BYTES + BYTES_PER_NAME_BYTE * TYPICAL_NAME_BYTES)
+        + hold_count as u64 * HOLD_BYTES
 }
 
 fn estimate_bytes(name: &str) -> u64 {

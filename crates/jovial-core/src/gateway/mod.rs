@@ -40,6 +40,7 @@ pub use self::charge::Flow;
 use self::charge::{estimate_control_memory, estimate_data_memory};
 pub(crate) use self::charge::{get_charge, get_part_cost, measure_encoded_bytes};
 pub(crate) use self::collection_memory::CollectionMemory;
+pub use self::collection_memory::estimate_state_bytes;
 pub use self::control_requests::ControlForward;
 pub(crate) use self::control_requests::ControlRequests;
 pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};

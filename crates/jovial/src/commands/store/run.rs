@@ -41,7 +41,8 @@ pub struct StoreArgs {
     /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// The target for the node's resident memory [default: 1GiB]
+    /// The target for the node's resident memory
+    /// [default: 1GiB, or twice what the collections and holds need, up to 3/4 of the machine]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
     /// The bytes per second of all outgoing snapshots together [default: 64MiB]
@@ -77,7 +78,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     let mut config: StoreConfig = settings.try_into().context("invalid configuration")?;
     config.cluster_id = options.cluster_id.or(config.cluster_id);
     config.validate()?;
-    crate::allocator::configure_for_store(config.memory_limit.0)?;
+    crate::allocator::configure_for_store(*config.get_memory_limit_range().start())?;
     let handle = NodeHandle::default();
     if let Some(address) = &config.http {
         let (security, address_map) = (security.clone(), options.address_map.clone());
