@@ -2,8 +2,9 @@
 //!
 //! # Guarantees
 //!
-//! - [`Log::write`] stores its commands atomically, with one write and one `fdatasync`. It then syncs
-//!   the watermark, so damage to a write that succeeded never passes for a torn write.
+//! - [`Log::write`] stores its commands atomically, as one record. It also syncs the watermark's file: at
+//!   the same time with a copy of a small record, and after a large one with its sequence. So damage
+//!   to the segment of a write that succeeded is repaired or detected, and never passes for a torn write.
 //! - [`Log::open`] returns the result of every write that succeeded, or reports that it cannot be
 //!   sure: it then marks each replica as recovering, durably, before it returns.
 //! - Corrupt, misplaced and outdated bytes are never returned, nor taken for the end of the log.
@@ -26,6 +27,7 @@ mod recovery;
 mod replay;
 mod scrubber;
 mod segment;
+mod tail_copy;
 mod version1;
 mod watermark;
 
@@ -46,7 +48,8 @@ use crate::record::{ALIGNMENT_BYTES, FileKey, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
 use crate::scrubber::{DEFAULT_SCRUB_INTERVAL, Scrubber};
 use crate::segment::Segment;
-use crate::watermark::Watermark;
+use crate::tail_copy::{CopyWriter, MAX_COPY_BYTES};
+use crate::watermark::{CopyLocation, Watermark};
 
 /// The default directory of [`LogConfig::marker_path`].
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
@@ -108,6 +111,10 @@ pub struct Log {
     synced: SyncPoint,
     marker: Marker,
     watermark: Watermark,
+    /// The header of the last synced record.
+    last_header: Header,
+    /// `None` during the first record, and if the disk had no space for copies at the start.
+    copy_writer: Option<CopyWriter>,
     scrubber: Scrubber,
     /// The full segments that are still needed, the oldest first.
     sealed: VecDeque<Segment>,
@@ -168,6 +175,8 @@ impl Log {
             synced: SyncPoint { identity, sequence },
             marker,
             watermark,
+            last_header: Header::default(),
+            copy_writer: None,
             scrubber: scrubber.with_path("start the scrubber of", directory)?,
             sealed: recovered.live_segments,
             // A new segment, so that nothing is ever appended after a torn record.
@@ -191,6 +200,9 @@ impl Log {
             log.current.add_entries(*group, &group_log.entries);
         }
         log.sync_record(released)?;
+        log.copy_writer = CopyWriter::start(&log.watermark)
+            .inspect_err(|error| tracing::warn!(%error, "the log syncs its two files in sequence"))
+            .ok();
         recovered.lost_paths.iter().for_each(|path| delete_damaged_file(path));
         Ok(OpenedLog { groups: log.groups.clone(), log, trust })
     }
@@ -289,16 +301,32 @@ impl Log {
         };
         let (SegmentFile { file, path, key, .. }, offset) =
             (&self.current.file, self.current.end_offset);
-        let end_offset = (offset + self.record.len()).next_multiple_of(ALIGNMENT_BYTES);
+        let record_bytes = self.record.len();
+        let end_offset = (offset + record_bytes).next_multiple_of(ALIGNMENT_BYTES);
         // Writing up to the end of the page spares the kernel from reading the page first.
         let padded_bytes = end_offset.next_multiple_of(PAGE_BYTES) - offset;
         let bytes = self.record.finish(header, *key, offset, padded_bytes);
-        file.write_all_at(bytes, offset as u64).with_path("write", path)?;
-        file.sync_data().with_path("sync", path)?;
-        self.synced.sequence = header.sequence;
+        // Restoring a record beyond the allocated space could fail on a full disk.
+        let fits = record_bytes <= MAX_COPY_BYTES && end_offset <= self.segment_bytes;
+        let mut copy_writer = self.copy_writer.as_mut().filter(|_| fits);
+        if let Some(writer) = &mut copy_writer {
+            let location =
+                CopyLocation { key: *key, offset: offset as u32, byte_count: record_bytes as u32 };
+            writer.begin_write(self.last_header, location, &bytes[..record_bytes]);
+        }
+        let written = file.write_all_at(bytes, offset as u64).with_path("write", path);
+        let synced = written.and_then(|()| file.sync_data().with_path("sync", path));
+        // Also after a failure, so that no write outlasts the directory's lock.
+        let copied = copy_writer.map(CopyWriter::finish_write).transpose();
+        synced?;
+        let has_copy = copied.with_path("sync", &self.watermark.path)?.is_some();
+        (self.synced.sequence, self.last_header) = (header.sequence, header);
         (self.current.sequences.end, self.current.end_offset) = (header.sequence + 1, end_offset);
         self.marker.write(self.synced)?;
-        self.watermark.write(header)?;
+        match has_copy {
+            true => self.watermark.write_unsynced(header)?,
+            false => self.watermark.write(header)?,
+        }
         released.into_iter().for_each(|file| self.pool.release_file(file));
         self.pool.replenish();
         Ok(())

@@ -74,8 +74,8 @@ impl Header {
 }
 
 /// Identifies a file among those of all nodes of all clusters.
-#[derive(Clone, Copy, Debug)]
-pub struct FileKey(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileKey(pub u64);
 
 impl FileKey {
     pub fn new(cluster_id: u64, node: u64, file_name: &[u8]) -> Self {

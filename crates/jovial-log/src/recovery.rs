@@ -2,7 +2,8 @@
 //!
 //! Only the last record can be torn by a crash, because each is synced before the next is written.
 //! A record is therefore lost, and not torn, if a later one exists or the watermark names it. Replay
-//! continues after it, and the digests show which groups it mattered to.
+//! continues after it, and the digests show which groups it mattered to. The record after the watermark
+//! is restored or judged by its [copy](crate::tail_copy).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::fs::FileExt;
@@ -18,7 +19,8 @@ use crate::record::{
 };
 use crate::replay::Replay;
 use crate::segment::Segment;
-use crate::watermark::{is_watermark_missing, read_watermark};
+use crate::tail_copy::{TailCopy, read_copy};
+use crate::watermark::{CopyLocation, is_watermark_missing, read_watermark};
 use crate::{LogConfig, PAGE_BYTES, version1};
 
 #[derive(Default)]
@@ -114,13 +116,46 @@ impl Format {
     }
 }
 
+/// Restores the invalid record `sequence` from its copy. Returns `false` if that shows a tear, and
+/// otherwise `true`, also if the record stays invalid.
+fn restore_record(
+    config: &LogConfig,
+    files: &[SegmentFile],
+    sequence: u64,
+    location: CopyLocation,
+) -> bool {
+    let mut record = match read_copy(config, sequence, location.byte_count as usize) {
+        TailCopy::Complete(record) => record,
+        TailCopy::Torn => return false,
+        TailCopy::Lost => return true,
+    };
+    if let Some(SegmentFile { file, path, .. }) = files.iter().find(|it| it.key == location.key) {
+        let offset = location.offset as usize;
+        record.resize((offset + record.len()).next_multiple_of(PAGE_BYTES) - offset, 0);
+        let result = file.write_all_at(&record, offset as u64);
+        let (path, error) = (path.display(), result.err().map(tracing::field::display));
+        tracing::warn!(%path, sequence, error, "restoring the last log record from its copy");
+    }
+    true
+}
+
 pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let (mut files, lost_paths) = open_segment_files(config)?;
-    let watermark = read_watermark(config);
+    let (watermark, copy_location) = read_watermark(config).unzip();
+    let mut synced_sequence = watermark.map(|header| header.sequence);
     let mut format = Format::Current;
     let mut newest_headers = format.find_newest_headers(&mut files, watermark)?;
-    let last_sequence = newest_headers.iter().flatten().map(|header| header.sequence).max();
-    if last_sequence < watermark.map(|header| header.sequence) {
+    let find_last =
+        |headers: &[Option<Header>]| headers.iter().flatten().map(|it| it.sequence).max();
+    if let Some((sequence, location)) = synced_sequence.zip(copy_location.flatten())
+        && find_last(&newest_headers) == Some(sequence)
+        && restore_record(config, &files, sequence + 1, location)
+    {
+        synced_sequence = Some(sequence + 1);
+        newest_headers = format.find_newest_headers(&mut files, watermark)?;
+    }
+    let last_sequence = find_last(&newest_headers);
+    if last_sequence < synced_sequence {
         // The remaining records may need files that the lost ones had released.
         newest_headers = format.find_newest_headers(&mut files, None)?;
     } else if last_sequence.is_none() {
@@ -169,7 +204,7 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let (groups, is_damaged) = replay.finish(last);
     recovered.groups = groups;
     recovered.has_unreadable_bytes |= !recovered.lost_paths.is_empty();
-    recovered.last_sequence = last.sequence.max(watermark.map_or(0, |header| header.sequence));
+    recovered.last_sequence = last.sequence.max(synced_sequence.unwrap_or(0));
     recovered.is_truncated = recovered.last_sequence > last.sequence;
     if recovered.is_truncated {
         tracing::error!(
