@@ -11,6 +11,8 @@ use std::time::Duration;
 pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(50);
 /// A deferred write may be this early, in order to share a wake-up.
 const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
+/// The longest wait of a gathered write.
+const MAX_GATHER_DELAY: Duration = Duration::from_millis(10);
 
 /// How long a message may wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +21,9 @@ pub enum WriteClass {
     Urgent,
     /// It leaves with all others of its class, at most once in an interval.
     Batched,
+    /// More messages will follow it soon. It leaves with another write, or with all others of its class
+    /// within 10 ms.
+    Gathered,
     /// It waits up to [`MAX_WRITE_DELAY`] for another write.
     Deferrable,
 }
@@ -29,6 +34,8 @@ pub struct LinkScheduler<K> {
     urgent: BTreeSet<K>,
     batched: BTreeSet<K>,
     next_batch_at: Duration,
+    gathered: BTreeSet<K>,
+    gathered_until: Duration,
     /// The deadline of each connection that has only deferrable messages.
     deferred: BTreeMap<K, Duration>,
     by_deadline: BTreeSet<(Duration, K)>,
@@ -36,8 +43,9 @@ pub struct LinkScheduler<K> {
 
 impl<K> Default for LinkScheduler<K> {
     fn default() -> Self {
-        let (urgent, batched, deferred, by_deadline) = Default::default();
-        Self { urgent, batched, next_batch_at: Duration::ZERO, deferred, by_deadline }
+        let (urgent, batched, gathered, deferred, by_deadline) = Default::default();
+        let (next_batch_at, gathered_until) = Default::default();
+        Self { urgent, batched, next_batch_at, gathered, gathered_until, deferred, by_deadline }
     }
 }
 
@@ -50,12 +58,21 @@ impl<K: Copy + Ord> LinkScheduler<K> {
         match class {
             WriteClass::Urgent => _ = (self.urgent.insert(key), self.batched.remove(&key)),
             WriteClass::Batched => _ = self.batched.insert(key),
-            WriteClass::Deferrable if self.batched.contains(&key) => return,
+            _ if self.batched.contains(&key) || self.gathered.contains(&key) => return,
+            WriteClass::Gathered => {
+                if self.gathered.is_empty() {
+                    self.gathered_until = now + MAX_GATHER_DELAY;
+                }
+                self.gathered.insert(key);
+            }
             WriteClass::Deferrable => {
                 let deadline = *self.deferred.entry(key).or_insert(now + MAX_WRITE_DELAY);
                 self.by_deadline.insert((deadline, key));
                 return;
             }
+        }
+        if class != WriteClass::Gathered {
+            self.gathered.remove(&key);
         }
         if let Some(deadline) = self.deferred.remove(&key) {
             self.by_deadline.remove(&(deadline, key));
@@ -73,6 +90,9 @@ impl<K: Copy + Ord> LinkScheduler<K> {
 
     /// Returns a connection that the caller must write now. Urgent ones come first, in order of key.
     pub fn pop_due(&mut self, now: Duration) -> Option<K> {
+        if now >= self.gathered_until {
+            self.urgent.append(&mut self.gathered);
+        }
         self.urgent.pop_first().or_else(|| {
             self.by_deadline.first().filter(|(deadline, _)| *deadline <= now + DEFERRAL_SLACK)?;
             let (_, key) = self.by_deadline.pop_first()?;
@@ -89,6 +109,7 @@ impl<K: Copy + Ord> LinkScheduler<K> {
             .map(|(deadline, _)| *deadline)
             .into_iter()
             .chain(batch_deadline)
+            .chain(self.gathered.first().map(|_| self.gathered_until))
             .min()
     }
 }
@@ -121,6 +142,20 @@ mod tests {
         assert_eq!(run_round(0, "a"), ("a".into(), None));
         assert_eq!(run_round(4, "ab"), (String::new(), Some(at(8))));
         assert_eq!(run_round(8, "ac"), ("abc".into(), None));
+    }
+
+    #[test]
+    fn write_gathered_messages_together_or_with_an_earlier_write() {
+        let (mut scheduler, at) = (LinkScheduler::default(), Duration::from_millis);
+        scheduler.schedule_write(at(0), 'a', WriteClass::Deferrable);
+        for (time, key) in [(0, 'a'), (4, 'b'), (4, 'c'), (8, 'a')] {
+            scheduler.schedule_write(at(time), key, WriteClass::Gathered);
+        }
+        scheduler.schedule_write(at(8), 'c', WriteClass::Urgent);
+        assert_eq!([scheduler.pop_due(at(8)), scheduler.pop_due(at(8))], [Some('c'), None]);
+        assert_eq!(scheduler.get_deadline(), Some(MAX_GATHER_DELAY));
+        let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(MAX_GATHER_DELAY)));
+        assert_eq!((written.as_str(), scheduler.get_deadline()), ("ab", None));
     }
 
     #[test]

@@ -99,11 +99,11 @@ impl Responder {
     }
 
     /// A client sends its deferrable requests to all partitions together, so their responses wait
-    /// for the last one.
+    /// for the last one, but only briefly: an append may be waiting for the advance of its source.
     pub fn get_write_class(&self) -> WriteClass {
         match self.is_deferrable && self.client.deferrable_request_count.load(Ordering::Relaxed) > 1
         {
-            true => WriteClass::Deferrable,
+            true => WriteClass::Gathered,
             false => WriteClass::Batched,
         }
     }

@@ -216,7 +216,9 @@ impl DataPlane {
         is_awaited: bool,
         (command, responder): (Command, Responder),
     ) -> Result<(), Rejection> {
-        let is_deferred = self.deferral.deferred_callers.remove(&caller);
+        // Between zones a writer's next append already waits for round trips behind its advance.
+        let is_deferred =
+            self.deferral.deferred_callers.remove(&caller) && !self.link.timeline().is_distant();
         let proposals = &mut self.get_leader(partition)?.proposals;
         if is_deferred && !is_awaited {
             proposals.submit_deferred(now + MAX_DEFERRAL, command, responder);

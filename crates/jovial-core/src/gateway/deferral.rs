@@ -1,7 +1,7 @@
 //! Decides which empty appends and downgrades wait in order to share a commit's packets and sync.
 //!
 //! A gateway holds such a request until it has an urgent one for the same leader, and the leader
-//! until the partition's next entry. Those that a gateway has held together are merged by partition.
+//! until the partition's next entry, unless its followers are distant. Those that a gateway has held together are merged by partition.
 //! Only a gateway with many active clients defers anything. A client that it has only just answered
 //! may be waiting for each answer in turn, and is never deferred.
 
