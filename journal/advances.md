@@ -29,3 +29,23 @@ per second, at the median node.
 
 Only the worker's saving is established. The store's figures follow the batch interval, which the machine's other load set: the run without
 any empty append cost more than three runs with them. So the gain of merging, the cost of an advance and the effect on commits are unmeasured. Repeat this on an idle machine.
+
+## The latency of an advance
+
+Between zones 20 ms apart, advances took the p50 of an empty append from 2.05 round trips to 2.7, and the p99 of an append with rows from 2.3 to 3.7. An append needs its source's upper, so it
+waits for an advance in flight, and at one advance a second that is 5% of them. Before, a source's previous append was always a second old. The advance was slow for three reasons:
+
+| Cause | Change | Empty append p50 / p99 after it, round trips | Append with rows, p99 |
+|---|---|---|---|
+| | Before, in a run of its own | 2.81 for all appends, p50 | 4.01 |
+| Every reply waited for the client's last, which is that of a partition in its own zone | A reply waits for at most 10 ms | 2.64 / 3.75 | 3.87 |
+| A merged request had no watch, so only its leader answered it | The gateway's replica answers. The watch's key is a hash of all members' attempts | 2.15 / 3.39 | 3.67 |
+| The leader held it for the next entry | Not if its followers are distant | 2.10 / 3.14 | 3.58 |
+
+Those are single runs of 10 s on 12 shared cores, which add about 0.3 round trips to everything. On an idle 32-core machine, in three alternated runs of 12 s, all three together took
+the empty append from 2.72-2.74 / 3.61-3.70 to 1.81-1.83 / 2.76-2.80, and the p99 of an append with rows from 3.68-3.70 to 2.85-3.01.
+
+**Wrong guess:** the merged request was taken for the whole cause. Fixing it alone changed nothing, because the replies still waited for the slowest.
+
+The p99 of an append cannot return to 2.3 this way. A third of the appends take two round trips, and so does the advance that 4% of those wait for. A writer would have to send its append
+behind the advance in flight, with that advance's upper as the expected one. That is not built.

@@ -64,7 +64,7 @@ can leave any subset of the written sectors, so the evidence has to be in that s
 The copy is in the record's own file, so that one `fdatasync` covers both, and at its far end, so that they are separate writes. Records above 30 KiB keep the second sync,
 because at the peak the disk's bandwidth binds.
 
-**The log keeps its second sync,** because the copy misses two losses of an acknowledged record that the watermark detects after a power loss:
+**That copy was withdrawn,** because it misses two losses of an acknowledged record that the watermark detects after a power loss:
 
 | Damage | Remedy |
 |---|---|
@@ -77,3 +77,34 @@ entries that were measured beside it include its gain.
 On `brief.toml` with 3 nodes on an idle 32-core machine, a batch went from about 265 µs of CPU time to 165, and a node from 970 batches a second to 1,400, in one run each.
 The log is still never idle there, so its thread saved only a tenth. The commit p50 went from 3.1 ms to 2.0 with the same threads, together with other changes.
 A third of a sync on that file system, which has no journal, is the write of the inode for its new modification time.
+
+## Two syncs at the same time
+
+The copy now lies in the watermark's file, and a second thread syncs it while the log's thread syncs the record. That keeps the two files of the serial design, so each
+loss that it detected needs the same faults to go unnoticed. The copy removes the need for an order: whichever file lands yields the record.
+
+| Option | µs for 8 KiB, the lowest median of three on a loaded machine | Verdict |
+|---|---|---|
+| One sync, for comparison | 261 | |
+| Two in sequence | 599 | The previous design |
+| Two threads (chosen) | 369 | |
+| Two threads with `O_DIRECT` and `O_DSYNC` | 380 | No gain |
+| One thread, which starts the copy's write with `sync_file_range` | 479 | Two flushes remain in sequence |
+| `O_DIRECT` writes to both files, and one `fdatasync` | Not run | No file system promises that one file's sync flushes another's write |
+
+- The record's location shares the watermark's sector and checksum. With the location only in the copy's sectors, zeros there and in the segment would hide a record, as they did before.
+- The watermark names the record right after both syncs, unsynced. The fault tests of the serial design see that state, and pass unchanged. `tail_copy/tests.rs` has the
+  state that a power loss leaves, with the damage that defeated the first copy: zeros from the record on, and a reverted file. The record is restored from both.
+- **One case is stricter than before.** A power loss that tears the record and also leaves garbage in a sector of the copy makes the node stale. The serial design never had both files in flight.
+
+`brief.toml` on 3 nodes with TLS, on an idle 32-core machine, for 12 s. Three runs alternated with three of the parent commit. The
+[shorter wait of replies to advances](advances.md#the-latency-of-an-advance) is in the same runs.
+
+| | In sequence | At the same time |
+|---|---|---|
+| Commit p50, ms | 3.53, 3.38, 3.29 | 3.17, 2.96, 2.92 |
+| Visible p50 | 4.57, 4.33, 4.23 | 4.24, 3.94, 4.11 |
+| Visible p99 | 9.8, 8.1, 7.8 | 7.6, 7.3, 7.6 |
+| Store cores | 5.31, 5.02, 4.93 | 5.54, 5.36, 5.11 |
+
+That is 0.4 ms of the commit for a quarter of a core. The target of 2.5 and 5 ms is missed. The single sync, on another day's machine, had a commit p50 of 2.0.

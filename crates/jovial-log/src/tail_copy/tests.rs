@@ -18,6 +18,7 @@ const GROUP: GroupId = GroupId(2);
 
 /// The contents of each file.
 type Image = BTreeMap<PathBuf, Vec<u8>>;
+type Damage<'a> = &'a dyn Fn(&mut Vec<u8>);
 
 struct Fixture {
     _root: TempDir,
@@ -190,7 +191,7 @@ fn detect_damage_to_record_and_copy() {
     for step in fixture.build_steps() {
         let flipped = edit_image(&step.new, &step.segment, |it| it[step.record.end - 9] ^= 1);
         let [header, first, last] = step.list_copy_sectors().try_into().unwrap();
-        let damages: [(Image, &dyn Fn(&mut Vec<u8>)); 7] = [
+        let damages: [(Image, Damage<'_>); 7] = [
             (step.revert_record(), &|bytes| bytes[first.start + 20] ^= 1),
             (step.revert_record(), &|bytes| bytes[last.clone()].fill(0)),
             (step.revert_record(), &|bytes| bytes[header.end..].fill(0)),
