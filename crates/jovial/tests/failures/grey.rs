@@ -180,12 +180,15 @@ async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
     store.assert_keys(&tables[..1], &[1]).await;
 }
 
-/// Returns the highest number of copies of `key` in one node's log.
+/// Returns the highest number of copies of `key` in the segments of one node's log.
 fn count_logged_copies(store: &Store, key: u64) -> usize {
     let count_copies = |index| {
         let files = store.cluster.get_data_directory(index).join("log").read_dir().unwrap();
-        let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
-        contents
+        let paths = files.map(|file| file.unwrap().path());
+        // The watermark's file repeats the newest record.
+        let segments = paths.filter(|path| !path.ends_with("watermark"));
+        segments
+            .filter_map(|path| std::fs::read(path).ok())
             .map(|it| it.windows(8).filter(|it| *it == key.to_be_bytes()).count())
             .sum::<usize>()
     };
