@@ -33,7 +33,9 @@ pub async fn measure_load(member: Arc<Member>) {
             capacity_bytes,
             stored_bytes: stored_bytes.clone(),
         };
+        let read_bytes = member.reads.take_read_bytes();
         let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
+            plane.record_read_bytes(read_bytes);
             plane.set_usage(usage);
             plane.list_partition_stats()
         });

@@ -63,7 +63,7 @@ impl StorageTask {
 impl ReadTask {
     fn start(self, member: &Member, batch_started_at: Instant) -> Option<Arc<ClientHandle>> {
         let is_scan = self.query.is_scan();
-        let read = member.engine.pin_read(self.group, self.timestamp, self.query);
+        let read = member.reads.pin_read(&member.engine, (self.group, self.timestamp), self.query);
         let is_move =
             matches!(self.reader, Reader::Plane { caller: Caller { gateway: None, .. }, .. });
         let page = if !is_move && read.is_cheap() {

@@ -128,6 +128,7 @@ mod tests {
     /// Group `index` is led by node `index`, and followed by the next two of five.
     fn build_topology() -> Topology {
         let build_placement = |index: u32| GroupPlacement {
+            read_replicas: Vec::new(),
             group: GroupId(index),
             replicas: (index..index + 3).map(|node| NodeId(node % 5)).collect(),
             preferred_leader: NodeId(index),

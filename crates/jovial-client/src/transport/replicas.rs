@@ -71,7 +71,7 @@ impl ReplicaPolicy {
         connected: Option<NodeId>,
     ) -> Option<NodeId> {
         let get_zone = |node| topology.get_node(node).map(|entry| &entry.zone);
-        topology.get_group(read.partition)?.replicas.iter().copied().min_by_key(|node| {
+        topology.get_group(read.partition)?.iter_read_nodes().min_by_key(|node| {
             let (is_far, rank) =
                 (get_zone(*node) != get_zone(gateway), read.spread_key.rank_node(self.seed, *node));
             (*node != gateway, is_far, Some(*node) != connected, rank)
@@ -82,9 +82,12 @@ impl ReplicaPolicy {
 impl ReplicaRanking {
     /// Lower is better.
     pub fn get_rank(&self, topology: &Topology, node: NodeId) -> (u32, u64) {
-        let role_cost = match get_role(topology, self.read.partition, node) {
-            Role::None => 2,
-            role => u32::from(self.preferred_role.is_some_and(|preferred| preferred != role)),
+        let hot = topology.get_group(self.read.partition).filter(|it| !it.read_replicas.is_empty());
+        let role_cost = match (hot, get_role(topology, self.read.partition, node)) {
+            (Some(hot), _) if hot.iter_read_nodes().any(|it| it == node) => 0,
+            (Some(_), Role::Leader) => 3,
+            (_, Role::None) => 2,
+            (_, role) => u32::from(self.preferred_role.is_some_and(|preferred| preferred != role)),
         };
         (role_cost, self.read.spread_key.rank_node(self.seed, node))
     }

@@ -6,21 +6,19 @@ use std::time::Duration;
 use jovial_proto::control::{
     ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, TimelineJump, Topology,
 };
-use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
+use jovial_proto::load::Load;
+use jovial_types::{GroupId, NodeId, TenantId};
 
 use super::CatalogView;
 use crate::Monotonic;
-use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage};
+use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage, ReplicaLoad};
 
 /// How long a node may be silent before its replicas are rebuilt on other nodes.
 pub const DEFAULT_REBUILD_DELAY: Duration = Duration::from_secs(60);
 /// How long a report counts as current.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1700);
-/// Each report contributes one part in this many to a smoothed figure, and to a long-term one.
-const SMOOTHING_DIVISOR: u64 = 4;
-const LONG_TERM_DIVISOR: u64 = 20;
-/// A reported load is cut to this, so that no sum over the cluster overflows.
-const MAX_LOAD_PER_SEC: u64 = 1 << 32;
+/// A reported rate is cut to this, so that no sum over the cluster overflows.
+const MAX_RATE: f32 = 1e12;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeObservation {
@@ -30,8 +28,6 @@ pub(super) struct NodeObservation {
     pub is_stopping: bool,
     pub is_unfit: bool,
     pub capacity_bytes: Option<u64>,
-    /// The smoothed share of time in which its data plane was busy.
-    pub busy_percent: u64,
 }
 
 #[derive(Debug, Default)]
@@ -39,11 +35,11 @@ pub(super) struct GroupObservation {
     pub leader: NodeId,
     pub heard_at: Monotonic,
     pub replicas: GroupReport,
-    pub long_term_load: u64,
-    pub smoothed_load: u64,
-    pub latest_load: u64,
+    /// The sum of the replicas' latest reports.
+    pub load: Load,
+    /// Those reports, each with the time of its arrival.
+    load_reports: BTreeMap<NodeId, (Monotonic, ReplicaLoad)>,
     pub stored_bytes: u64,
-    pub busiest_collections: Vec<(CollectionId, u64)>,
     pub tenant_bytes: Vec<(TenantId, u64)>,
 }
 
@@ -56,8 +52,19 @@ pub(super) struct ClusterHealth {
     latest_timeline_jump: Option<TimelineJump>,
 }
 
-fn smooth(average: u64, sample: u64, divisor: u64) -> u64 {
-    average - average.div_ceil(divisor) + sample.div_ceil(divisor)
+impl GroupObservation {
+    pub fn iter_reports(&self) -> impl Iterator<Item = &ReplicaLoad> {
+        self.load_reports.values().map(|(_, report)| report)
+    }
+}
+
+/// Makes each rate of `report` a number from 0 to `MAX_RATE`.
+fn clamp_rates(report: &mut ReplicaLoad) {
+    let tenants = report.tenants.iter_mut().map(|(_, load)| load);
+    let collections = report.collections.iter_mut().map(|(_, load)| load);
+    for load in tenants.chain(collections).chain([&mut report.total]) {
+        *load = load.map_fields(|rate| if rate > 0.0 { rate.min(MAX_RATE) } else { 0.0 });
+    }
 }
 
 impl ClusterHealth {
@@ -94,20 +101,16 @@ impl ClusterHealth {
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
         (observation.is_unfit, observation.capacity_bytes) = (usage.is_unfit, usage.capacity_bytes);
-        observation.busy_percent =
-            smooth(observation.busy_percent, usage.busy_percent.into(), SMOOTHING_DIVISOR);
-        for mut partition in report.partitions {
-            let loads = partition.busiest_collections.iter_mut().map(|(_, load)| load);
-            for load in loads.chain([&mut partition.load_per_sec]) {
-                *load = MAX_LOAD_PER_SEC.min(*load);
+        for (group, mut load) in report.loads {
+            if let Some(group) = self.groups.get_mut(&group) {
+                clamp_rates(&mut load);
+                group.load_reports.insert(node, (now, load));
             }
+        }
+        for partition in report.partitions {
             if let Some(group) = self.record_group(now, node, partition.replicas) {
-                group.smoothed_load =
-                    smooth(group.smoothed_load, partition.load_per_sec, SMOOTHING_DIVISOR);
-                group.long_term_load =
-                    smooth(group.long_term_load, partition.load_per_sec, LONG_TERM_DIVISOR);
-                group.latest_load = partition.load_per_sec;
-                group.busiest_collections = partition.busiest_collections;
+                group.load_reports.retain(|_, (heard_at, _)| now < *heard_at + REPORT_TIMEOUT);
+                group.load = group.iter_reports().map(|report| report.total).sum();
                 group.tenant_bytes = partition.tenant_bytes;
             }
         }
@@ -148,6 +151,11 @@ impl ClusterHealth {
     fn get_silence(&self, now: Monotonic, node: NodeId) -> Duration {
         let heard_at = self.nodes.get(&node).map(|it| it.heard_at.unwrap_or(it.known_at));
         now.saturating_sub(heard_at.unwrap_or(now))
+    }
+
+    /// Returns whether `node` has not reported recently, although this leader has waited for it.
+    pub fn is_silent(&self, now: Monotonic, node: NodeId) -> bool {
+        self.get_silence(now, node) >= REPORT_TIMEOUT
     }
 
     pub fn get_liveness(&self, now: Monotonic, node: NodeId) -> Liveness {
@@ -250,7 +258,7 @@ impl ClusterHealth {
                 .collect(),
             target_voters,
             collection_count: view.count_partition(group) as u64,
-            load_per_sec: current.map_or(0, |observation| observation.smoothed_load),
+            load_per_sec: current.map_or(0, |observation| observation.load.count_operations()),
         }
     }
 }

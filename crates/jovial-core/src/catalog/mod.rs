@@ -27,6 +27,7 @@ mod v1;
 mod v3;
 mod view;
 
+pub(crate) use balancer::MIN_HOT_COST;
 pub(crate) use cells::list_cells;
 pub use health::DEFAULT_REBUILD_DELAY;
 pub(crate) use leader::CatalogLeader;

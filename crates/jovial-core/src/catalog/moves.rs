@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jovial_proto::control::{CollectionEntry, EventKind};
+use jovial_proto::control::{CollectionEntry, EventKind, TenantEntry};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result};
 
 use super::CatalogState;
@@ -95,7 +95,28 @@ impl CatalogState {
                 .events
                 .push((EventKind::Move, format!("finished the moves to partition {partition}")));
         }
+        if version >= StoredVersion::V4 {
+            change.delta.tenants.extend(self.list_moved_tenants(&finished));
+        }
         change.delta.collections.extend(finished.into_values());
+    }
+
+    /// Returns the tenants that `finished` leaves without a collection in their partition, each with
+    /// one that it has moved to, so that its new collections join the others.
+    fn list_moved_tenants(
+        &self,
+        finished: &BTreeMap<CollectionId, CollectionEntry>,
+    ) -> Vec<TenantEntry> {
+        let destinations =
+            BTreeMap::from_iter(finished.values().map(|it| (it.tenant, it.partition)));
+        let follow_collections = |(tenant, partition)| {
+            let tenant = self.view.get_tenant(tenant)?;
+            let entries = self.view.iter_names(Some(&tenant.name), None);
+            let mut partitions = entries.map(|it| finished.get(&it.id).unwrap_or(it).partition);
+            let has_left = partitions.all(|it| it != tenant.partition);
+            has_left.then(|| TenantEntry { partition, ..tenant.clone() })
+        };
+        destinations.into_iter().filter_map(follow_collections).collect()
     }
 
     /// Iterates over the entries that still have one of `arrivals`, each with its former owner.

@@ -63,8 +63,13 @@ fn add_control_groups(topology: &mut Topology, nodes: &[NodeId]) {
         let replica_count = get_replica_count(group, nodes.len());
         let replicas = choose_replicas(topology, Vec::new(), nodes, replica_count, |_| ());
         let preferred_leader = replicas[group.0 as usize % replicas.len()];
-        let placement =
-            GroupPlacement { group, replicas, preferred_leader, is_new: true, leader_hint: None };
+        let placement = GroupPlacement {
+            group,
+            replicas,
+            preferred_leader,
+            is_new: true,
+            ..GroupPlacement::default()
+        };
         topology.groups.push(placement);
     }
 }
@@ -95,8 +100,13 @@ pub(super) fn add_partitions(
         };
         let replicas =
             choose_replicas(topology, vec![preferred_leader], members, replica_count, get_order);
-        let placement =
-            GroupPlacement { group, replicas, preferred_leader, is_new: true, leader_hint: None };
+        let placement = GroupPlacement {
+            group,
+            replicas,
+            preferred_leader,
+            is_new: true,
+            ..GroupPlacement::default()
+        };
         counts.add(&placement);
         topology.groups.push(placement);
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology};
+use jovial_proto::load::Load;
 use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -90,7 +91,7 @@ pub enum ControlOutput {
 }
 
 /// What a data plane tells the catalog. It is state: each report replaces the previous one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     /// The partitions that the node leads.
     pub partitions: Vec<PartitionReport>,
@@ -98,15 +99,22 @@ pub struct NodeReport {
     pub is_stopping: bool,
     /// Asks for `UnusedPartitions` with this token, which identifies the node's process.
     pub read_token: Option<u64>,
+    /// Of its replicas that have any.
+    pub loads: Vec<(GroupId, ReplicaLoad)>,
+}
+
+/// Rates per second of the reads that one replica has served and, on the leader, of the writes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaLoad {
+    pub total: Load,
+    /// The shares of the busiest, if the partition may be hot.
+    pub tenants: Vec<(TenantId, Load)>,
+    pub collections: Vec<(CollectionId, Load)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionReport {
     pub replicas: GroupReport,
-    /// Table writes, appends and reads per second, since the previous report.
-    pub load_per_sec: u64,
-    /// The shares of `load_per_sec` of up to 64 of the busiest collections.
-    pub busiest_collections: Vec<(CollectionId, u64)>,
     pub collections: CollectionReport,
     /// The bytes that each tenant with a storage quota has in this partition.
     pub tenant_bytes: Vec<(TenantId, u64)>,
@@ -161,7 +169,7 @@ pub enum CopyState {
     Served,
 }
 
-/// What the driver measures, for the balancer.
+/// What the driver measures.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeUsage {
     /// The share of recent time in which the data plane's thread was not waiting for input.
@@ -183,6 +191,9 @@ pub struct GroupReport {
     pub voters: Vec<NodeId>,
     /// The voters that respond, are caught up and are not recovering, with the leader. None of them is corrupt.
     pub healthy_voters: Vec<NodeId>,
+    /// The members without a vote, and those of them that are caught up.
+    pub learners: Vec<NodeId>,
+    pub healthy_learners: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,20 +205,23 @@ pub struct AuthorityReport {
 
 impl From<&GroupStatus> for GroupReport {
     fn from(status: &GroupStatus) -> Self {
-        let list_voters = |is_selected: &dyn Fn(&MemberStatus) -> bool| {
-            let voters = status.members.iter().filter(|it| it.is_voter && is_selected(it));
-            let mut voters: Vec<NodeId> = voters.map(|member| member.node).collect();
-            voters.sort_unstable();
-            voters
+        let list_members = |is_selected: &dyn Fn(&MemberStatus) -> bool| {
+            let members = status.members.iter().filter(|it| is_selected(it));
+            let mut members: Vec<NodeId> = members.map(|member| member.node).collect();
+            members.sort_unstable();
+            members
+        };
+        let is_healthy = |member: &MemberStatus| match Some(member.node) == status.leader {
+            true => !status.is_corrupt,
+            false => member.is_caught_up,
         };
         Self {
             group: status.group,
             term: status.term,
-            voters: list_voters(&|_| true),
-            healthy_voters: list_voters(&|it| match Some(it.node) == status.leader {
-                true => !status.is_corrupt,
-                false => it.is_caught_up,
-            }),
+            voters: list_members(&|it| it.is_voter),
+            healthy_voters: list_members(&|it| it.is_voter && is_healthy(it)),
+            learners: list_members(&|it| !it.is_voter),
+            healthy_learners: list_members(&|it| !it.is_voter && is_healthy(it)),
         }
     }
 }
@@ -216,6 +230,7 @@ impl From<&GroupPlacement> for GroupTarget {
     fn from(placement: &GroupPlacement) -> Self {
         Self {
             voters: placement.replicas.clone(),
+            learners: placement.read_replicas.iter().map(|replica| replica.node).collect(),
             preferred_leader: Some(placement.preferred_leader),
             is_new: placement.is_new,
         }

@@ -24,7 +24,7 @@ pub(crate) use fair_share::FairShare;
 pub use link::{CatalogChanges, ControlLink, LinkConfig, REPORT_INTERVAL};
 pub use message::{
     AuthorityReport, CollectionCopy, CollectionReport, ControlMessage, ControlOutput, CopyState,
-    GroupReport, NodeReport, NodeUsage, PartitionReport,
+    GroupReport, NodeReport, NodeUsage, PartitionReport, ReplicaLoad,
 };
 pub use plane::{ControlPlane, ControlStats, force_quorum};
 pub(crate) use queries::Queries;

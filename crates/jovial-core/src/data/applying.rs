@@ -9,6 +9,7 @@ use jovial_proto::data::DataResponse;
 use jovial_types::{GroupId, NodeId, Timestamp};
 
 use super::leader::Leader;
+use super::load::LoadMeter;
 use super::outbox::Outgoing;
 use super::reads::Reads;
 use super::{DataMessage, DataPlane, create_context};
@@ -25,13 +26,14 @@ pub struct PartitionReplica {
     pub applied_term: u64,
     pub announcer: Announcer,
     pub reads: Reads,
+    pub load: LoadMeter,
     pub leader: Option<Leader>,
 }
 
 impl PartitionReplica {
     pub fn new(state: Partition, applied_index: u64) -> Self {
-        let (announcer, reads) = Default::default();
-        Self { state, applied_index, applied_term: 0, announcer, reads, leader: None }
+        let (announcer, reads, load) = Default::default();
+        Self { state, applied_index, applied_term: 0, announcer, reads, load, leader: None }
     }
 
     /// Returns the highest published timestamp at or below which no further command takes a stamp.
@@ -95,6 +97,7 @@ impl DataPlane {
         }
         let replica = self.partitions.get_mut(&group).expect("the replica was found above");
         if let Some(leader) = &mut replica.leader {
+            entry.commands.iter().for_each(|command| replica.load.record_command(command));
             let (state, applied) =
                 ((self.link.catalog(), &replica.state), entry.commands.iter().zip(&results));
             self.admission.debit_entry(now.monotonic, state, applied, &effects);

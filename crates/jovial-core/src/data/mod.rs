@@ -16,6 +16,7 @@ mod floor_queue;
 mod forwarding;
 mod leader;
 mod leader_search;
+mod load;
 mod merging;
 mod message;
 mod mirroring;
@@ -76,8 +77,6 @@ pub struct PartitionStats {
     pub undecided_count: usize,
     /// Among the undecided transactions, which keep the uppers of their tables back.
     pub lowest_proposal: Option<Timestamp>,
-    /// Table writes, appends and reads per second. Zero on a follower.
-    pub load_per_sec: u64,
 }
 
 pub struct DataPlane {
@@ -195,7 +194,6 @@ impl DataPlane {
             hold_count: replica.state.hold_count(),
             undecided_count: replica.state.undecided().len(),
             lowest_proposal: replica.state.undecided().values().map(|it| it.proposal).min(),
-            load_per_sec: replica.leader.as_ref().map_or(0, Leader::load_per_sec),
         };
         self.partitions.iter().map(summarize).collect()
     }
@@ -396,7 +394,7 @@ impl DataPlane {
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
             let (leader, catalog) = (replica.leader.as_mut()?, self.link.catalog());
-            let mut report = leader.build_report(now, &replica.state, catalog);
+            let mut report = leader.build_report(&replica.state, catalog);
             let status = self.replicas.get_status(*id)?;
             if !self.replicas.is_sole_survivor(*id) {
                 report.collections.replicated =
@@ -413,7 +411,8 @@ impl DataPlane {
         let mut placements = self.link.catalog().topology().partitions().iter();
         let read_token =
             placements.any(|it| self.is_founder_missing(it.group)).then(|| self.link.read_token());
-        let report = NodeReport { partitions, is_stopping: self.is_stopping, read_token };
+        let loads = self.build_load_reports(now);
+        let report = NodeReport { partitions, is_stopping: self.is_stopping, read_token, loads };
         self.link.set_report(report);
         self.next_report_at = now + REPORT_INTERVAL;
     }

@@ -37,6 +37,8 @@ pub struct PayloadValidator {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupTarget {
     pub voters: Vec<NodeId>,
+    /// Members that stay without a vote. None is in `voters`.
+    pub learners: Vec<NodeId>,
     pub preferred_leader: Option<NodeId>,
     /// The group is not known to have had a leader, so a voter that has nothing of it creates it.
     /// `voters` must not change while this is set. The first election needs every voter,

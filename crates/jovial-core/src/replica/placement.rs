@@ -1,7 +1,8 @@
 //! Moves a group toward its target, one safe step at a time.
 //!
 //! A node joins as a learner and is promoted when it has caught up. Only then is another voter
-//! removed. A leader never removes itself: it transfers its leadership first.
+//! removed. A leader never removes itself: it transfers its leadership first. The target's own learners
+//! join last, and are not promoted.
 
 use jovial_types::NodeId;
 
@@ -80,7 +81,8 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
     if target.is_empty() {
         return None;
     }
-    if let Some(learner) = current.learners.iter().find(|node| !target.contains(node)) {
+    let is_expected = |node: &NodeId| target.contains(node) || core.target.learners.contains(node);
+    if let Some(learner) = current.learners.iter().find(|node| !is_expected(node)) {
         return Some(current.without(*learner));
     }
     if let Some(missing) = target.iter().find(|node| !current.contains(**node)) {
@@ -94,9 +96,14 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
     surplus.retain(|node| *node != core.node && current.voters.len() > target.len());
     surplus.sort_by_key(|node| is_reliable(*node));
     let removals = surplus.iter().map(|node| current.without(*node));
-    let ready_learners = current.learners.iter().filter(|node| is_reliable(**node));
+    let ready_learners =
+        current.learners.iter().filter(|node| target.contains(node) && is_reliable(**node));
     let mut candidates = removals.chain(ready_learners.map(|node| current.with_voter(*node)));
-    candidates.find(|next| {
+    let next = candidates.find(|next| {
         next.voters.iter().filter(|node| is_reliable(**node)).count() > next.voters.len() / 2
-    })
+    });
+    // A voter that is missing needs the snapshots' bandwidth more.
+    let mut missing_learners = core.target.learners.iter().filter(|node| !current.contains(**node));
+    let is_complete = target.iter().all(|node| current.voters.contains(node));
+    next.or_else(|| Some(current.with_learner(*missing_learners.find(|_| is_complete)?)))
 }

@@ -113,4 +113,36 @@ pub struct GroupPlacement {
     pub is_new: bool,
     /// The leader as last reported. Only the answer to `GetTopology` has it.
     pub leader_hint: Option<NodeId>,
+    /// Further replicas of a hot partition, which share its reads and never vote. None is in `replicas`.
+    #[serde(default)]
+    pub read_replicas: Vec<ReadReplica>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReplica {
+    pub node: NodeId,
+    /// It has caught up, so reads should be sent to it.
+    pub is_serving: bool,
+}
+
+/// From this many read replicas on, which is two in each zone, the leader gets no share of the reads.
+pub const MIN_READ_REPLICAS_TO_SPARE_LEADER: usize = 6;
+
+impl GroupPlacement {
+    /// Iterates over the target voters and the read replicas.
+    pub fn iter_members(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().copied().chain(self.read_replicas.iter().map(|replica| replica.node))
+    }
+
+    pub fn has_read_replica(&self, node: NodeId) -> bool {
+        self.read_replicas.iter().any(|replica| replica.node == node)
+    }
+
+    /// Iterates over the nodes that should share the reads.
+    pub fn iter_read_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let serving = self.read_replicas.iter().filter(|it| it.is_serving).map(|it| it.node);
+        let is_leader_spared = serving.clone().count() >= MIN_READ_REPLICAS_TO_SPARE_LEADER;
+        let is_spared = move |node: NodeId| is_leader_spared && node == self.preferred_leader;
+        self.replicas.iter().copied().filter(move |node| !is_spared(*node)).chain(serving)
+    }
 }

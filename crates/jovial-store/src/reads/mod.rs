@@ -5,6 +5,7 @@
 //! nor the later pages of its own key-range reads.
 
 mod fair_queue;
+mod metered;
 
 use std::io;
 use std::sync::Arc;
@@ -14,14 +15,15 @@ use std::time::{Duration, Instant};
 use jovial_core::gateway::{Flow, Permit};
 use jovial_core::{Caller, Input, PlaneKind};
 use jovial_proto::data::DataResponse;
-use jovial_proto::read::ReadPage;
+use jovial_proto::read::{Query, ReadPage};
 use jovial_proto::{Rejection, Response};
-use jovial_storage::PinnedRead;
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_storage::Engine;
+use jovial_types::{Error, ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use self::fair_queue::FairQueue;
+use self::metered::{MeteredRead, PageCounter, ReadBytes};
 use crate::config::get_core_count;
 use crate::plane::PlaneMailboxes;
 use crate::responder::{MAX_QUEUED_RESPONSE_BYTES, Responder};
@@ -71,7 +73,7 @@ pub fn convert_page(page: Result<ReadPage>) -> Result<Response, Rejection> {
 }
 
 /// Moves and narrow listens have no flow, so they share one turn. Each read has the time of its arrival.
-type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>, Instant)>;
+type ReadQueue = FairQueue<Option<Flow>, (MeteredRead, Reader, Option<Permit>, Instant)>;
 
 /// The reader whose page each thread is reading, unless it was answered already.
 type ActiveReaders = Arc<Mutex<FxHashMap<ThreadId, Option<Reader>>>>;
@@ -80,6 +82,7 @@ pub struct ReadPool {
     active_readers: ActiveReaders,
     small_reads: Arc<ReadQueue>,
     scans: Arc<ReadQueue>,
+    read_bytes: Arc<Mutex<ReadBytes>>,
 }
 
 impl ReadPool {
@@ -92,7 +95,25 @@ impl ReadPool {
             small_reads: start_threads("read", thread_count, &active_readers)?,
             scans: start_threads("scan", scan_thread_count, &active_readers)?,
             active_readers,
+            read_bytes: Arc::default(),
         })
+    }
+
+    /// Pins a read whose page counts toward [`Self::take_read_bytes`].
+    pub fn pin_read(
+        &self,
+        engine: &Engine,
+        (group, timestamp): (GroupId, Timestamp),
+        query: Query,
+    ) -> MeteredRead {
+        let collections = query.targets.iter().map(|target| target.collection).collect();
+        let read = engine.pin_read(group, timestamp, query);
+        let counter = PageCounter { group, collections, read_bytes: self.read_bytes.clone() };
+        MeteredRead { read, counter }
+    }
+
+    pub fn take_read_bytes(&self) -> ReadBytes {
+        std::mem::take(&mut self.read_bytes.lock())
     }
 
     /// Returns whether `thread` is reading a page for this pool.
@@ -111,7 +132,7 @@ impl ReadPool {
     }
 
     /// Answers `overloaded` if the reader's flow has its share of the queue.
-    pub fn submit(&self, read: PinnedRead, is_scan: bool, reader: Reader, permit: Option<Permit>) {
+    pub fn submit(&self, read: MeteredRead, is_scan: bool, reader: Reader, permit: Option<Permit>) {
         let flow = permit.as_ref().and_then(|permit| permit.flow);
         let queue = if is_scan { &self.scans } else { &self.small_reads };
         if let Err((_, reader, ..)) = queue.try_push(flow, (read, reader, permit, Instant::now())) {

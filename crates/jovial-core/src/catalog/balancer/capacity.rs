@@ -13,7 +13,7 @@ use crate::catalog::placement::{count_in_zone, list_partition_hosts};
 const BALANCED_PERCENT: u64 = 80;
 
 impl Plan<'_> {
-    fn get_stored_bytes(&self, group: GroupId) -> u64 {
+    pub fn get_stored_bytes(&self, group: GroupId) -> u64 {
         self.health.groups.get(&group).map_or(0, |it| it.stored_bytes)
     }
 
@@ -25,7 +25,8 @@ impl Plan<'_> {
             return true;
         };
         let partitions = self.topology.partitions().iter();
-        let hosted = partitions.filter(|it| it.replicas.contains(&node) || Some(it.group) == added);
+        let hosted = partitions
+            .filter(|it| it.iter_members().any(|member| member == node) || Some(it.group) == added);
         let sizes = hosted.map(|it| self.get_stored_bytes(it.group));
         let required_bytes = sizes.clone().fold(sizes.max().unwrap_or(0), u64::saturating_add);
         required_bytes < capacity_bytes / 100 * percent
@@ -42,8 +43,12 @@ impl Plan<'_> {
         self.is_usable(node)
             && !self.get_placement(group).replicas.contains(&node)
             && self.get_cost(node).incoming_count < MAX_INCOMING
-            && (!group.is_partition()
-                || self.is_within_capacity(node, Some(group), BALANCED_PERCENT))
+            && self.has_room(node, group)
+    }
+
+    /// Returns whether balancing may add a replica of `group` to the disk of `node`.
+    pub fn has_room(&self, node: NodeId, group: GroupId) -> bool {
+        !group.is_partition() || self.is_within_capacity(node, Some(group), BALANCED_PERCENT)
     }
 
     /// Moves replicas off the nodes whose disks are nearly full, one at a time and the largest first.

@@ -54,7 +54,19 @@ impl Plan<'_> {
         for group in self.list_partitions() {
             let Some(cell) = self.cells.get_assignment(group) else { return };
             costs[cell] += self.get_cost_per_member(group, cell);
-            if may_change(group) && self.is_settled(group) && self.is_in_cell(group) {
+            let read_replicas = &self.get_placement(group).read_replicas;
+            for (cell, members) in self.cells.members().iter().enumerate() {
+                let count = read_replicas.iter().filter(|it| members.contains(&it.node)).count();
+                if count > 0 {
+                    costs[cell] +=
+                        self.get_weight(group).replica * count as u64 / members.len() as u64;
+                }
+            }
+            if read_replicas.is_empty()
+                && may_change(group)
+                && self.is_settled(group)
+                && self.is_in_cell(group)
+            {
                 movable[cell].push(group);
             }
         }
@@ -79,7 +91,8 @@ impl Plan<'_> {
 
     /// Returns the mean cost that `group` adds to a node of `cell`.
     fn get_cost_per_member(&self, group: GroupId, cell: CellIndex) -> u64 {
-        let total = self.get_weight(group).replica * PARTITION_REPLICA_COUNT as u64;
+        let weight = self.get_weight(group);
+        let total = weight.replica * PARTITION_REPLICA_COUNT as u64 + weight.leader;
         total / self.cells.members()[cell].len() as u64
     }
 }

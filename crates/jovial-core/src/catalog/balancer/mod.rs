@@ -5,19 +5,21 @@
 //!
 //! # Why it does not oscillate
 //!
-//! A partition's *weight* is a constant plus its average load, its collections and, for a replica,
-//! its size. A node has a replica cost and a leader cost, each a sum of weights.
+//! A partition's *weight* is a constant plus the CPU time of its average load, its collections and,
+//! for a replica, its size. A node has a replica cost and a leader cost, each a sum of weights.
 //! Balancing assigns a partition to another cell, which evens out the cells. Within a cell, it moves
 //! a follower, which changes replica costs only, or a leadership, which changes leader costs only.
 //! Each move lowers the sum of the squared costs by
 //! a margin, so under a steady load the moves end. A tolerance around the mean, and a cooldown per
-//! group, absorb noise. Collections move only off a partition that is overloaded, and only to one
-//! that stays well below that limit.
+//! group, absorb noise. Collections move only off a partition that is hot, and only to one
+//! that stays well below that limit. Read replicas go only after minutes at half of that limit.
 
 mod capacity;
 mod cell_moves;
 mod hot_partitions;
+mod loads;
 mod plan;
+mod read_replicas;
 mod repair;
 mod spread;
 #[cfg(test)]
@@ -29,6 +31,8 @@ use std::time::Duration;
 use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
 
+use self::loads::Loads;
+pub use self::loads::MIN_HOT_COST;
 use self::plan::Plan;
 use super::CatalogView;
 use super::cells::Cells;
@@ -52,24 +56,14 @@ pub(super) struct Balancer {
     cells: Cells,
     /// When each group's placement last changed.
     changed_at: BTreeMap<GroupId, Monotonic>,
-    /// When each partition last had a collection moving in or out.
-    moving_at: BTreeMap<GroupId, Monotonic>,
-    /// Since when each partition has had a load that could make it hot.
-    loaded_since: BTreeMap<GroupId, Monotonic>,
+    loads: Loads,
 }
 
 impl Balancer {
     pub fn new(now: Monotonic) -> Self {
-        let (cells, changed_at, moving_at, loaded_since) = Default::default();
-        Self {
-            live: (Vec::new(), now),
-            usable: Vec::new(),
-            balanced_at: now,
-            cells,
-            changed_at,
-            moving_at,
-            loaded_since,
-        }
+        let (cells, changed_at) = Default::default();
+        let (live, loads) = ((Vec::new(), now), Loads::new(now));
+        Self { live, usable: Vec::new(), balanced_at: now, cells, changed_at, loads }
     }
 
     fn is_stable(&self, now: Monotonic) -> bool {
@@ -84,7 +78,9 @@ impl Balancer {
         health: &ClusterHealth,
     ) -> Option<(Topology, Vec<String>)> {
         let mut cells = std::mem::take(&mut self.cells);
-        let (topology, mut plan) = (view.topology(), Plan::new(now, view, health, &mut cells));
+        let topology = view.topology();
+        self.loads.update(now, view, health, list_partition_hosts(topology, &self.live.0).len());
+        let mut plan = Plan::new(now, view, (health, &self.loads), &mut cells);
         let staying = plan.list_staying_nodes();
         let live = Vec::from_iter(staying.iter().copied().filter(|&node| plan.is_live(node)));
         if live != self.live.0 {
@@ -93,6 +89,7 @@ impl Balancer {
         self.usable.clone_from(&plan.usable);
         plan.mark_started_groups();
         if health.is_complete(now) {
+            plan.review_read_replicas();
             plan.repair_groups();
             plan.delete_removed_nodes();
         }
@@ -107,8 +104,8 @@ impl Balancer {
         let Plan { topology: planned, messages, .. } = plan;
         self.cells = cells;
         for (before, after) in topology.groups.iter().zip(&planned.groups) {
-            if (&before.replicas, before.preferred_leader)
-                != (&after.replicas, after.preferred_leader)
+            if (&before.replicas, before.preferred_leader, before.read_replicas.len())
+                != (&after.replicas, after.preferred_leader, after.read_replicas.len())
             {
                 self.changed_at.insert(after.group, now);
             }
@@ -124,13 +121,14 @@ impl Balancer {
             return plan.messages.push(format!("added {added_count} partitions"));
         }
         plan.relieve_full_nodes();
-        // The average loads lag behind a move of collections.
-        if self.moving_at.values().any(|&moving_at| now < moving_at + GROUP_COOLDOWN) {
-            return;
-        }
         let may_change = |group| {
             self.changed_at.get(&group).is_none_or(|&changed_at| now >= changed_at + GROUP_COOLDOWN)
         };
+        plan.add_read_replicas(may_change);
+        // The loads of the two ends of a move are not known yet.
+        if plan.list_partitions().into_iter().any(|group| self.loads.is_moving(group)) {
+            return;
+        }
         plan.spread_cells(may_change);
         plan.spread_groups(may_change);
     }

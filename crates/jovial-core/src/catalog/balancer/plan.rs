@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use jovial_proto::control::{GroupPlacement, Liveness, NodeState, Topology};
 use jovial_types::{GroupId, NodeId};
 
+use super::loads::{Loads, PartitionCost};
 use crate::Monotonic;
 use crate::catalog::CatalogView;
 use crate::catalog::cells::{CellIndex, Cells};
@@ -12,13 +13,13 @@ use crate::catalog::health::ClusterHealth;
 use crate::catalog::placement::list_partition_hosts;
 use crate::control::GroupReport;
 
-/// The weight of an empty partition, in operations per second. Under a light load it makes the
-/// balancer even out the numbers of partitions.
-const EMPTY_WEIGHT: u64 = 500;
-/// The stored bytes that weigh as much on a replica as one operation per second.
-const BYTES_PER_WEIGHT: u64 = 1 << 20;
+/// The weight of an empty partition, in microseconds of CPU time a second. Under a light load it
+/// makes the balancer even out the numbers of partitions.
+const EMPTY_WEIGHT: u64 = 1000;
+/// The stored bytes that add 1 to the weight of a replica.
+const BYTES_PER_WEIGHT: u64 = 512 << 10;
 
-/// What a partition costs the node that leads it, and each node that has a replica of it.
+/// What a partition costs each node that has a replica of it, and what leading adds to that.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Weight {
     pub leader: u64,
@@ -36,6 +37,7 @@ pub(super) struct NodeCost {
 pub(super) struct Plan<'a> {
     pub now: Monotonic,
     pub health: &'a ClusterHealth,
+    pub loads: &'a Loads,
     pub topology: Topology,
     pub messages: Vec<String>,
     /// The nodes that are active, live and fit, in order of id.
@@ -50,7 +52,7 @@ impl<'a> Plan<'a> {
     pub fn new(
         now: Monotonic,
         view: &'a CatalogView,
-        health: &'a ClusterHealth,
+        (health, loads): (&'a ClusterHealth, &'a Loads),
         cells: &'a mut Cells,
     ) -> Self {
         let topology = view.topology();
@@ -61,6 +63,7 @@ impl<'a> Plan<'a> {
         let mut plan = Self {
             now,
             health,
+            loads,
             topology: topology.clone(),
             messages: Vec::new(),
             usable: usable.collect(),
@@ -71,29 +74,48 @@ impl<'a> Plan<'a> {
         let staying = plan.list_staying_nodes();
         plan.cells.update(topology, list_partition_hosts(topology, &staying));
         for placement in &topology.groups {
-            let (weight, report) =
-                (plan.get_weight(placement.group), plan.get_report(placement.group));
-            plan.costs.entry(placement.preferred_leader).or_default().leaders += weight.leader;
-            for node in &placement.replicas {
-                let cost = plan.costs.entry(*node).or_default();
-                cost.replicas += weight.replica;
-                cost.incoming_count +=
-                    usize::from(report.is_some_and(|it| !it.voters.contains(node)));
-            }
+            plan.update_costs(placement.group, u64::saturating_add);
         }
         plan
     }
 
-    /// A collection counts as one operation per second, for its holds and its frontiers.
+    /// Adds the weights of `group` to its nodes' costs, or subtracts them.
+    fn update_costs(&mut self, group: GroupId, combine: fn(u64, u64) -> u64) {
+        let (weight, report) = (self.get_weight(group), self.get_report(group));
+        let placement = &self.topology.groups[group.0 as usize];
+        let leader = self.costs.entry(placement.preferred_leader).or_default();
+        leader.leaders = combine(leader.leaders, weight.leader);
+        for node in placement.iter_members() {
+            let is_incoming = report.is_some_and(|report| {
+                let is_reading =
+                    placement.has_read_replica(node) && report.healthy_learners.contains(&node);
+                !is_reading && !report.voters.contains(&node)
+            });
+            let cost = self.costs.entry(node).or_default();
+            cost.replicas = combine(cost.replicas, weight.replica);
+            cost.incoming_count = combine(cost.incoming_count as u64, is_incoming.into()) as usize;
+        }
+    }
+
+    /// Changes the placement of `group`, and the nodes' costs with it.
+    pub fn edit_placement(&mut self, group: GroupId, edit: impl FnOnce(&mut GroupPlacement)) {
+        self.update_costs(group, u64::saturating_sub);
+        edit(&mut self.topology.groups[group.0 as usize]);
+        self.update_costs(group, u64::saturating_add);
+    }
+
+    /// A collection counts as 1, for its holds and its frontiers.
     pub fn get_weight(&self, group: GroupId) -> Weight {
         if !group.is_partition() {
             return Weight::default();
         }
-        let observation = self.health.groups.get(&group);
-        let (load, stored_bytes) =
-            observation.map_or((0, 0), |it| (it.long_term_load, it.stored_bytes));
-        let leader = EMPTY_WEIGHT + self.view.count_partition(group) as u64 + load;
-        Weight { leader, replica: leader + stored_bytes / BYTES_PER_WEIGHT }
+        let read_replica_count = self.get_placement(group).read_replicas.len();
+        let cost = PartitionCost::new(&self.loads.get_average(group), read_replica_count);
+        let base = EMPTY_WEIGHT + self.view.count_partition(group) as u64;
+        Weight {
+            leader: base + (cost.leader - cost.replica) as u64,
+            replica: base + cost.replica as u64 + self.get_stored_bytes(group) / BYTES_PER_WEIGHT,
+        }
     }
 
     pub fn get_cost(&self, node: NodeId) -> NodeCost {
@@ -154,19 +176,12 @@ impl<'a> Plan<'a> {
         to: Option<NodeId>,
         reason: &str,
     ) {
-        let weight = self.get_weight(group).replica;
-        let replicas = &mut self.topology.groups[group.0 as usize].replicas;
-        replicas.retain(|&node| Some(node) != from);
-        replicas.extend(to);
-        replicas.sort_unstable();
-        if let Some(from) = from {
-            self.costs.entry(from).or_default().replicas -= weight;
-        }
-        if let Some(to) = to {
-            let cost = self.costs.entry(to).or_default();
-            cost.replicas += weight;
-            cost.incoming_count += 1;
-        }
+        self.edit_placement(group, |GroupPlacement { replicas, read_replicas, .. }| {
+            replicas.retain(|&node| Some(node) != from);
+            replicas.extend(to);
+            replicas.sort_unstable();
+            read_replicas.retain(|replica| Some(replica.node) != to);
+        });
         let action = match (from, to) {
             (Some(from), Some(to)) => format!("moving a replica from node {from} to node {to}"),
             (Some(from), None) => format!("removing the replica on node {from}"),
@@ -186,18 +201,15 @@ impl<'a> Plan<'a> {
     }
 
     pub fn change_leader(&mut self, group: GroupId, to: NodeId, reason: &str) {
-        let weight = self.get_weight(group).leader;
-        let from =
-            std::mem::replace(&mut self.topology.groups[group.0 as usize].preferred_leader, to);
-        self.costs.entry(from).or_default().leaders -= weight;
-        self.costs.entry(to).or_default().leaders += weight;
+        let from = self.get_placement(group).preferred_leader;
+        self.edit_placement(group, |placement| placement.preferred_leader = to);
         let group = format_group(group);
         self.messages
             .push(format!("{group}: moving the leader from node {from} to node {to} ({reason})"));
     }
 }
 
-fn format_group(group: GroupId) -> String {
+pub(super) fn format_group(group: GroupId) -> String {
     match group {
         GroupId::AUTHORITY => "authority".to_owned(),
         GroupId::CATALOG => "catalog".to_owned(),

@@ -171,7 +171,9 @@ impl Plan<'_> {
                         .get_report(placement.group)
                         .filter(|it| is_dead || it.voters == placement.replicas);
                     !placement.replicas.contains(node)
-                        && report.is_some_and(|it| !it.voters.contains(node))
+                        && report.is_some_and(|it| {
+                            !it.voters.contains(node) && (is_dead || !it.learners.contains(node))
+                        })
                 })
         };
         for node in removing.map(|entry| entry.id).filter(is_unused).collect::<Vec<_>>() {

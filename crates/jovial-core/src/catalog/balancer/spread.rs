@@ -112,7 +112,10 @@ impl Plan<'_> {
             Resource::Leader => self.get_weight(group).leader,
             Resource::Replica => self.get_weight(group).replica,
         };
-        Some(Move { group, to, gain: evaluate_transfer(weight, from_cost, to_cost, mean)? })
+        // Leading is a small part of a node's work where reads dominate, so its own mean is no measure.
+        let min_gap = self.loads.mean_cost() as u64 / (2 * TOLERANCE_DIVISOR);
+        let gain = evaluate_transfer(weight, from_cost, to_cost, mean)?;
+        (from_cost > to_cost + weight + min_gap).then_some(Move { group, to, gain })
     }
 }
 

@@ -4,19 +4,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{CatalogMutation, ControlResponse, NodeAddress, Topology};
+use jovial_proto::load::Load;
 use jovial_types::{CollectionId, GroupId, NodeId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Balancer;
+use super::loads::{HOT_RATIO, PartitionCost};
 use crate::Monotonic;
 use crate::catalog::DEFAULT_REBUILD_DELAY;
 use crate::catalog::health::ClusterHealth;
+use crate::catalog::placement::count_in_zone;
 use crate::catalog::state::{Action, Maintenance};
 use crate::catalog::tests::TestCatalog;
 use crate::control::{
     AuthorityReport, GroupReport, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
+    ReplicaLoad,
 };
+
+/// One table write in a transaction of its own.
+const NARROW_WRITE: Load =
+    Load { local_commits: 1.0, writes: 1.0, written_bytes: 400.0, ..Load::ZERO };
+/// One of the four table writes of a transaction.
+const WIDE_WRITE: Load = Load { local_commits: 0.25, joint_commits: 1.0, ..NARROW_WRITE };
+/// The same with its share of the reads and scans of `workloads/growth.toml`.
+const MIXED_OPERATION: Load =
+    Load { read_requests: 0.25, reads: 0.5, read_bytes: 4000.0, joint_reads: 0.4, ..WIDE_WRITE };
 
 struct Cluster {
     catalog: TestCatalog,
@@ -29,8 +42,9 @@ struct Cluster {
     /// The nodes whose replicas never become voters.
     stalled: BTreeSet<NodeId>,
     voters: BTreeMap<GroupId, Vec<NodeId>>,
-    collection_loads: BTreeMap<CollectionId, u64>,
-    busy_percent: u8,
+    collection_loads: BTreeMap<CollectionId, Load>,
+    /// What each unit of the load of a new tenant consists of.
+    operation: Load,
     stored_bytes: Vec<(GroupId, u64)>,
     random: ChaCha8Rng,
 }
@@ -48,7 +62,7 @@ impl Cluster {
             stalled: BTreeSet::new(),
             voters: BTreeMap::new(),
             collection_loads: BTreeMap::new(),
-            busy_percent: 0,
+            operation: WIDE_WRITE,
             stored_bytes: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(1),
         }
@@ -72,12 +86,14 @@ impl Cluster {
         let get_weight = |index: usize| ((index + 1) as f64).powf(-0.8);
         let total: f64 = (0..names.len()).map(get_weight).sum();
         for (index, entry) in self.catalog.create(&names).unwrap().iter().enumerate() {
-            self.collection_loads
-                .insert(entry.id, (load as f64 * get_weight(index) / total) as u64);
+            self.collection_loads.insert(
+                entry.id,
+                self.operation * (load as f64 * get_weight(index) / total) as f32,
+            );
         }
     }
 
-    fn get_load(&self, partition: GroupId) -> u64 {
+    fn get_load(&self, partition: GroupId) -> Load {
         let entries = self.catalog.state.view.iter_partition(partition);
         entries.map(|entry| self.collection_loads[&entry.id]).sum()
     }
@@ -85,9 +101,34 @@ impl Cluster {
     fn get_node_loads(&self) -> Vec<u64> {
         let get_node_load = |node| {
             let led = self.topology().partitions().iter().filter(|it| it.preferred_leader == node);
-            led.map(|placement| self.get_load(placement.group)).sum()
+            led.map(|placement| self.get_load(placement.group).writes as u64).sum()
         };
         self.topology().nodes.iter().map(|node| get_node_load(node.id)).collect()
+    }
+
+    /// Returns the cost of the busiest node divided by the mean.
+    fn compute_imbalance(&self) -> f32 {
+        let mut costs = BTreeMap::<NodeId, f32>::new();
+        for placement in self.topology().partitions() {
+            let cost =
+                PartitionCost::new(&self.get_load(placement.group), placement.read_replicas.len());
+            for node in placement.iter_members() {
+                let is_leader = node == placement.preferred_leader;
+                *costs.entry(node).or_default() +=
+                    if is_leader { cost.leader } else { cost.replica };
+            }
+        }
+        costs.values().copied().fold(0.0, f32::max) * costs.len() as f32
+            / costs.values().sum::<f32>()
+    }
+
+    fn list_read_replicas(&self) -> Vec<NodeId> {
+        let replicas = self.topology().partitions().iter().flat_map(|it| &it.read_replicas);
+        replicas.filter(|replica| replica.is_serving).map(|replica| replica.node).collect()
+    }
+
+    fn scale_load(&mut self, factor: f32) {
+        self.collection_loads.values_mut().for_each(|load| *load = *load * factor);
     }
 
     /// Each load is reported with up to 20% of noise.
@@ -105,8 +146,17 @@ impl Cluster {
             let leader = Some(placement.preferred_leader)
                 .filter(|it| running.contains(it))
                 .unwrap_or(running[0]);
-            let replicas =
-                GroupReport { group, term: 1, voters: voters.clone(), healthy_voters: running };
+            let learners = Vec::from_iter(placement.read_replicas.iter().map(|it| it.node));
+            let healthy_learners =
+                learners.iter().copied().filter(|it| !self.stopped.contains(it)).collect();
+            let replicas = GroupReport {
+                group,
+                term: 1,
+                voters: voters.clone(),
+                healthy_voters: running,
+                learners,
+                healthy_learners,
+            };
             if group == GroupId::AUTHORITY {
                 self.health.record_authority(
                     self.now,
@@ -115,26 +165,25 @@ impl Cluster {
                 );
                 continue;
             }
-            let percent = self.random.random_range(80..=120);
-            let loads = view
-                .iter_partition(group)
-                .map(|it| (it.id, self.collection_loads[&it.id] * percent / 100));
-            let mut loads: Vec<(CollectionId, u64)> = loads.collect();
-            let load_per_sec = loads.iter().map(|(_, load)| load).sum();
-            loads.sort_by_key(|&(_, load)| std::cmp::Reverse(load));
-            loads.truncate(64);
-            let report = PartitionReport {
-                replicas,
-                load_per_sec,
-                busiest_collections: loads,
-                ..Default::default()
-            };
-            reports.entry(leader).or_default().partitions.push(report);
+            let (noise, mut tenants) = (self.random.random_range(0.8..=1.2), BTreeMap::new());
+            let mut collections = Vec::new();
+            for entry in view.iter_partition(group).filter(|entry| entry.partition == group) {
+                let load = self.collection_loads[&entry.id] * noise;
+                *tenants.entry(entry.tenant).or_default() += load;
+                collections.push((entry.id, load));
+            }
+            let total = tenants.values().copied().sum();
+            collections.sort_by(|(_, left), (_, right)| right.writes.total_cmp(&left.writes));
+            collections.truncate(64);
+            let report = reports.entry(leader).or_default();
+            report.partitions.push(PartitionReport { replicas, ..Default::default() });
+            let tenants = Vec::from_iter(tenants);
+            report.loads.push((group, ReplicaLoad { total, tenants, collections }));
         }
         for node in view.topology().nodes.iter().filter(|node| !self.stopped.contains(&node.id)) {
             let report = reports.remove(&node.id).unwrap_or_default();
             let usage = NodeUsage {
-                busy_percent: self.busy_percent,
+                busy_percent: 0,
                 is_unfit: self.unfit.contains(&node.id),
                 capacity_bytes: self.capacities.get(&node.id).copied(),
                 stored_bytes: self.stored_bytes.clone(),
@@ -335,15 +384,17 @@ fn grow_from_one_node() {
 
 #[test]
 fn stop_moving_under_a_steady_noisy_load() {
-    for node_count in [3, 5, 12, 24] {
-        let mut cluster = Cluster::new(&vec![""; node_count]);
-        cluster.busy_percent = 95;
+    let operations = [NARROW_WRITE, WIDE_WRITE, MIXED_OPERATION];
+    for (node_count, operation) in
+        [3, 5, 12, 24].into_iter().flat_map(|it| [it; 3].into_iter().zip(operations))
+    {
+        let mut cluster = Cluster { operation, ..Cluster::new(&vec![""; node_count]) };
         cluster.add_skewed_tenants(300, 30_000);
         cluster.run_for(300);
         let change_count = cluster.run_for(600);
         assert!(
             change_count <= node_count / 3,
-            "node_count={node_count}, change_count={change_count}"
+            "node_count={node_count}, change_count={change_count}, operation={operation:?}"
         );
     }
 }
@@ -358,7 +409,7 @@ fn ignore_brief_stalls_of_single_nodes() {
         let view = &cluster.catalog.state.view;
         let led = view.topology().partitions().iter().filter(|it| it.preferred_leader == node);
         let stalled = led.flat_map(|placement| view.iter_partition(placement.group));
-        cluster.collection_loads.extend(stalled.map(|entry| (entry.id, 0)));
+        cluster.collection_loads.extend(stalled.map(|entry| (entry.id, Load::ZERO)));
         change_count += cluster.run_for(2);
         cluster.collection_loads = loads.clone();
         change_count += cluster.run_for(3);
@@ -371,33 +422,110 @@ fn count_hot_partitions(cluster: &Cluster) -> usize {
     entries.map(|entry| entry.partition).collect::<BTreeSet<_>>().len()
 }
 
-#[test]
-fn spread_a_hot_tenant_only_when_its_load_lasts() {
-    let mut cluster = Cluster::new(&[""; 6]);
-    cluster.busy_percent = 95;
+/// Returns six nodes with a load of `operation`, half of which a tenant has just added.
+fn create_cluster_with_hot_tenant(operation: Load) -> Cluster {
+    let mut cluster = Cluster { operation, ..Cluster::new(&[""; 6]) };
     (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
     cluster.run_for(30);
     cluster.add_tenant("hot", 500, 30_000);
-    cluster.run_for(9);
-    assert_eq!(count_hot_partitions(&cluster), 1);
-    cluster.run_for(16);
-    assert!(count_hot_partitions(&cluster) >= 4);
+    cluster
 }
 
 #[test]
-fn spread_a_hot_tenant_only_when_its_node_is_busy() {
-    let mut cluster = Cluster::new(&[""; 6]);
-    (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
-    cluster.add_tenant("hot", 500, 30_000);
-    cluster.busy_percent = 75;
-    cluster.run_for(30);
+fn spread_a_hot_tenant_only_when_its_load_lasts() {
+    let mut cluster = create_cluster_with_hot_tenant(NARROW_WRITE);
+    cluster.run_for(9);
     assert_eq!(count_hot_partitions(&cluster), 1);
+    cluster.run_for(16);
+    assert!(count_hot_partitions(&cluster) >= 2);
+    cluster.run_for(35);
+    assert!(cluster.compute_imbalance() < HOT_RATIO, "{}", cluster.compute_imbalance());
+}
 
-    cluster.busy_percent = 95;
+#[test]
+fn keep_tables_together_that_transactions_write_together() {
+    let mut cluster = create_cluster_with_hot_tenant(WIDE_WRITE);
+    cluster.scale_load(3.0);
+    cluster.run_for(120);
+    assert_eq!(count_hot_partitions(&cluster), 1);
+    assert_eq!(cluster.list_read_replicas(), []);
+}
+
+#[test]
+fn leave_a_lightly_loaded_tenant_whole() {
+    let mut cluster = Cluster { operation: NARROW_WRITE, ..Cluster::new(&[""; 6]) };
+    cluster.add_tenant("hot", 500, 1500);
+    cluster.run_for(120);
+    assert_eq!(count_hot_partitions(&cluster), 1);
+}
+
+#[test]
+fn move_whole_tenants_to_the_partitions_of_new_nodes() {
+    let mut cluster = Cluster::new(&[""; 3]);
+    (0..120).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 1000));
+    cluster.run_for(30);
+    (0..45).for_each(|_| cluster.add_node(""));
+    cluster.run_for(180);
+    assert!(cluster.compute_imbalance() < 1.5, "{}", cluster.compute_imbalance());
+    let view = &cluster.catalog.state.view;
+    for entry in view.iter_collections() {
+        assert_eq!(entry.partition, view.get_tenant(entry.tenant).unwrap().partition, "{entry:?}");
+    }
+}
+
+/// Returns 48 nodes whose busiest tenant has 14% of the load, 30 s after the load began.
+fn create_growth_cluster() -> Cluster {
+    let mut cluster =
+        Cluster { operation: MIXED_OPERATION, ..Cluster::new(&["a", "b", "c"].repeat(16)) };
+    cluster.run_for(5);
+    cluster.add_skewed_tenants(600, 11_000);
+    assert!(cluster.compute_imbalance() > 2.5, "{}", cluster.compute_imbalance());
+    cluster.run_for(30);
+    cluster
+}
+
+#[test]
+fn spread_a_skewed_load_ahead_of_a_burst() {
+    let mut cluster = create_growth_cluster();
+    assert!(cluster.compute_imbalance() < 1.5, "{}", cluster.compute_imbalance());
+    let partitions = cluster.catalog.state.view.iter_names(Some("t1"), None).map(|it| it.partition);
+    let [partition] = Vec::from_iter(BTreeSet::from_iter(partitions))[..] else {
+        panic!("the busiest tenant was split")
+    };
+    let members = cluster.topology().get_group(partition).unwrap().iter_members();
+    let members = Vec::from_iter(members);
+    let counts = members.iter().map(|node| count_in_zone(cluster.topology(), &members, *node));
+    assert_eq!(BTreeSet::from_iter(counts).len(), 1, "the zones have unequal shares: {members:?}");
+    cluster.run_for(60);
+    let previous = cluster.topology().clone();
+    cluster.scale_load(3.125);
     cluster.run_for(20);
-    assert!(count_hot_partitions(&cluster) >= 4);
-    let loads = cluster.get_node_loads();
-    assert!(*loads.iter().max().unwrap() < 15_000, "{loads:?}");
+    assert_eq!(cluster.topology().get_group(partition), previous.get_group(partition));
+    // The idle costs weigh less in the burst, which may take a cell just past the tolerance.
+    assert!(cluster.count_copied_replicas(&previous) <= 2 * 3);
+}
+
+#[test]
+fn replace_a_lost_read_replica_and_remove_all_when_the_load_falls() {
+    let mut cluster = create_growth_cluster();
+    let original = cluster.list_read_replicas();
+    cluster.stopped.insert(original[0]);
+    cluster.run_for(3);
+    assert!(!cluster.list_read_replicas().contains(&original[0]));
+    cluster.stopped.clear();
+    cluster.run_for(3);
+    assert_eq!(cluster.list_read_replicas(), original);
+
+    cluster.catalog.mutate(CatalogMutation::RemoveNode { node: original[0] }).unwrap();
+    cluster.run_for(90);
+    assert!(cluster.topology().get_node(original[0]).is_none());
+    assert!(cluster.list_read_replicas().len() >= original.len());
+
+    cluster.scale_load(0.01);
+    cluster.run_for(240);
+    assert!(!cluster.list_read_replicas().is_empty());
+    cluster.run_for(120);
+    assert_eq!(cluster.list_read_replicas(), []);
 }
 
 #[test]

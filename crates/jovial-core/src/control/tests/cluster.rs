@@ -299,8 +299,13 @@ impl Process {
                 .filter(|it| it.preferred_leader == id || self.leads_all_partitions);
             let partitions = led.map(|placement| {
                 let (group, voters) = (placement.group, placement.replicas.clone());
-                let replicas =
-                    GroupReport { group, term: 1, healthy_voters: voters.clone(), voters };
+                let replicas = GroupReport {
+                    group,
+                    term: 1,
+                    healthy_voters: voters.clone(),
+                    voters,
+                    ..Default::default()
+                };
                 let catalog = self.link.catalog();
                 let dropped = catalog.iter_partition(group).filter(|entry| entry.is_dropped);
                 let collections = CollectionReport {

@@ -10,12 +10,10 @@ mod proposals;
 mod rounds;
 mod state_limits;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use jovial_proto::Rejection;
 use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
-use rustc_hash::FxHashMap;
 
 use self::catalog_sync::CatalogSync;
 pub use self::closing::CLOSING_MARGIN;
@@ -40,7 +38,6 @@ pub const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(400);
 const LISTEN_TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// How often sinces advance and released leases are looked for.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-const REPORTED_COLLECTION_COUNT: usize = 64;
 
 /// The node's state during one step.
 pub struct Context<'a> {
@@ -68,10 +65,6 @@ pub struct Leader {
     pub state_limits: StateLimits,
     pub recovery: RecoveryTimer,
     next_maintenance_at: Monotonic,
-    /// The operations on each collection since `load_counted_from`.
-    load: FxHashMap<CollectionId, u64>,
-    load_counted_from: Monotonic,
-    last_report: PartitionReport,
     /// A move or a removal has finished, so the catalog should be told at once.
     pub has_finished_work: bool,
     /// The catalog should be told again when this is published, since the report of a drop waits for that.
@@ -91,20 +84,9 @@ impl Leader {
             recovery: RecoveryTimer::new(now, partition),
             // Spreads the partitions' maintenance over the interval.
             next_maintenance_at: now + MAINTENANCE_INTERVAL * (id.0 * 7 % 16) / 16,
-            load: FxHashMap::default(),
-            load_counted_from: now,
-            last_report: PartitionReport::default(),
             has_finished_work: false,
             report_timestamp: None,
         }
-    }
-
-    pub fn load_per_sec(&self) -> u64 {
-        self.last_report.load_per_sec
-    }
-
-    pub fn count_operation(&mut self, collection: CollectionId) {
-        *self.load.entry(collection).or_default() += 1;
     }
 
     /// Counts rows that the entry which `partition` has just applied adds to `collection`.
@@ -132,9 +114,7 @@ impl Leader {
                     collection,
                     rows,
                 );
-                self.count_operation(collection);
             }
-            Effect::Appended(collection) => self.count_operation(collection),
             Effect::Removed(collection) => {
                 self.catalog_sync.removed.entry(collection).or_insert(partition.closed());
                 self.report_timestamp = Some(partition.closed());
@@ -144,7 +124,10 @@ impl Leader {
                 (self.has_finished_work, self.report_timestamp) = (true, Some(partition.closed()))
             }
             Effect::Decided => self.proposals.retry_blocked(),
-            Effect::PlacementChanged(_) | Effect::SincesAdvanced | Effect::Storage(_) => {}
+            Effect::Appended(_)
+            | Effect::PlacementChanged(_)
+            | Effect::SincesAdvanced
+            | Effect::Storage(_) => {}
         }
     }
 
@@ -209,30 +192,16 @@ impl Leader {
     /// Returns the partition's report, apart from its replicas and its tenants' sizes.
     pub fn build_report(
         &mut self,
-        now: Monotonic,
         partition: &Partition,
         catalog: &CatalogView,
     ) -> PartitionReport {
-        let elapsed = now - self.load_counted_from;
-        if elapsed >= crate::control::REPORT_INTERVAL / 2 {
-            let get_rate = |count: u64| count * 1000 / elapsed.as_millis() as u64;
-            self.last_report.load_per_sec = get_rate(self.load.values().sum());
-            let mut busiest: Vec<_> = self
-                .load
-                .drain()
-                .map(|(collection, count)| (collection, get_rate(count)))
-                .collect();
-            busiest.sort_unstable_by_key(|(collection, rate)| (Reverse(*rate), *collection));
-            busiest.truncate(REPORTED_COLLECTION_COUNT);
-            (self.last_report.busiest_collections, self.load_counted_from) = (busiest, now);
-        }
         self.has_finished_work = false;
         let mut collections = self.catalog_sync.build_report(self.id, partition, catalog);
         // The catalog would let a former owner serve a table that this partition has lost.
         if partition.is_suspended(self.term) {
             (collections.removed, collections.copies) = (Vec::new(), None);
         }
-        PartitionReport { collections, ..self.last_report.clone() }
+        PartitionReport { collections, ..PartitionReport::default() }
     }
 
     /// Answers everything that waits on this leader. `successor` is a hint for the callers.

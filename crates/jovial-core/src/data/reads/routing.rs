@@ -56,7 +56,12 @@ impl DataPlane {
             return Some(leader);
         }
         let hot_until = self.read_routing.hot_until.get(&read.partition);
-        let prefers_leader = read.needs_floor() && hot_until.is_none_or(|it| now.monotonic >= *it);
+        let Some(placement) = topology.get_group(read.partition) else { return Some(leader) };
+        // Even shares matter more to such a partition than a hop does.
+        let is_hot = !placement.read_replicas.is_empty();
+        let prefers_leader =
+            !is_hot && read.needs_floor() && hot_until.is_none_or(|it| now.monotonic >= *it);
+        let is_leader_spared = is_hot && !placement.iter_read_nodes().any(|node| node == leader);
         let get_zone = |node| topology.get_node(node).map(|entry| &entry.zone);
         let (key, seed) =
             (SpreadKey::new(&read.query), u64::from(self.node.0) << 32 ^ caller.connection.0);
@@ -64,13 +69,14 @@ impl DataPlane {
             (
                 self.routes.is_slow(*node),
                 get_zone(*node) != get_zone(self.node),
-                prefers_leader && *node != leader,
-                !self.routes.is_neighbor(*node),
+                if *node == leader { is_leader_spared } else { prefers_leader },
+                !is_hot && !self.routes.is_neighbor(*node),
                 key.rank_node(seed, *node),
             )
         };
-        let replicas = self.get_target_replicas(read.partition).iter().copied();
-        let others = replicas.filter(|node| *node != self.node && self.is_reachable(*node));
+        let others = placement
+            .iter_read_nodes()
+            .filter(|node| *node != self.node && self.is_reachable(*node));
         others.chain([leader]).min_by_key(get_rank)
     }
 

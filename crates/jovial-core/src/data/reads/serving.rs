@@ -61,12 +61,11 @@ impl DataPlane {
         let Some(replica) = self.partitions.get_mut(&request.partition) else {
             return self.redirect_read(now.monotonic, caller, request);
         };
-        match (&mut replica.leader, request.max_staleness) {
-            (Some(leader), _) => leader.count_operation(request.query.targets[0].collection),
-            (None, Some(staleness)) if !request.needs_floor() => {
-                floor = self.link.timeline().current_timestamp(now) - staleness
-            }
-            (None, _) => {}
+        replica.load.record_read(&request.query);
+        if let (None, Some(staleness)) = (&replica.leader, request.max_staleness)
+            && !request.needs_floor()
+        {
+            floor = self.link.timeline().current_timestamp(now) - staleness;
         }
         let arrived_at = now.monotonic;
         let deadline = arrived_at + request.max_wait.min(MAX_READ_WAIT);

@@ -130,7 +130,12 @@ impl Cluster {
 
     pub fn set_target(&mut self, voters: &[u32], is_new: bool) {
         let voters = voters.iter().copied().map(NodeId).collect();
-        self.target = GroupTarget { voters, preferred_leader: Some(NodeId(1)), is_new };
+        self.target = GroupTarget {
+            voters,
+            preferred_leader: Some(NodeId(1)),
+            is_new,
+            ..GroupTarget::default()
+        };
         self.nodes.values_mut().for_each(|node| node.host.set_target(GROUP, self.target.clone()));
     }
 
