@@ -192,12 +192,15 @@ impl World {
         let statuses = self.collect_statuses();
         let groups: Vec<_> =
             self.list_groups().map(|(group, target)| (group, target.to_vec())).collect();
-        for (group, target) in groups {
+        for (group, voters) in groups {
+            let placement = self.environment.topology.get_group(group).expect("it was listed");
+            let target = BTreeSet::from_iter(placement.iter_members());
             let replicas: Vec<_> =
                 statuses.range((group, NodeId(0))..=(group, NodeId(u32::MAX))).collect();
             let is_converged = |status: &GroupStatus| {
-                status.members.iter().map(|member| member.node).eq(target.iter().copied())
-                    && status.members.iter().all(|member| member.is_voter && member.is_caught_up)
+                let mut members = status.members.iter();
+                BTreeSet::from_iter(members.clone().map(|member| member.node)) == target
+                    && members.all(|it| it.is_voter == voters.contains(&it.node) && it.is_caught_up)
             };
             if !replicas.iter().map(|((_, node), _)| node).eq(&target)
                 || !replicas.iter().any(|(_, status)| is_converged(status))
