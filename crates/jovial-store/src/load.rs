@@ -1,12 +1,14 @@
 //! Periodic measurements of the data plane: for the balancer and for quotas.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::{DataPlane, PartitionStats};
 use jovial_core::gateway::TenantBytes;
+use jovial_link::ThreadTimes;
 use jovial_storage::ScanPriority;
+use nix::time::{ClockId, clock_gettime};
 
 use crate::fitness::get_unfit_reason;
 use crate::member::Member;
@@ -16,19 +18,22 @@ const SIZE_REPORT_PERIOD: u64 = 10;
 
 /// Runs until the process exits.
 pub async fn measure_load(member: Arc<Member>) {
-    let sample = || (Instant::now(), member.batching.get_busy_time());
-    let mut previous = sample();
+    let mut previous = sample_data_thread(&member).await;
     let (mut stored_bytes, mut has_quotas) = (Vec::new(), false);
     for round in 0u64.. {
         tokio::time::sleep(REPORT_INTERVAL).await;
-        let (earlier, current) = (previous, sample());
+        let (earlier, current) = (previous, sample_data_thread(&member).await);
         previous = current;
-        let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
-            .min(100.0) as u8;
+        let get_percent = |time: Duration| {
+            (100.0 * time.div_duration_f64(current.0 - earlier.0)).min(100.0) as u8
+        };
+        let busy_time = current.1.busy_time.saturating_sub(earlier.1.busy_time);
+        let wait_time = busy_time.saturating_sub(current.1.cpu_time - earlier.1.cpu_time);
         let is_unfit = get_unfit_reason(&member).is_some();
         let capacity_bytes = Some(member.engine.statistics().replica_capacity_bytes);
         let usage = NodeUsage {
-            busy_percent,
+            busy_percent: get_percent(busy_time),
+            wait_percent: get_percent(wait_time),
             is_unfit,
             capacity_bytes,
             stored_bytes: stored_bytes.clone(),
@@ -57,6 +62,16 @@ pub async fn measure_load(member: Arc<Member>) {
                 .await;
         }
     }
+}
+
+async fn sample_data_thread(member: &Member) -> (Instant, ThreadTimes) {
+    let batching = member.batching.clone();
+    let read_times = move |_: &mut DataPlane| {
+        let cpu_time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
+        let cpu_time = cpu_time.expect("every thread has a CPU clock").into();
+        (Instant::now(), ThreadTimes { cpu_time, busy_time: batching.get_busy_time() })
+    };
+    member.planes.inspect(read_times).await
 }
 
 /// Followers track the live sizes too, so that a new leader reports them at once, and without garbage.

@@ -28,6 +28,7 @@ pub(super) struct NodeObservation {
     pub is_stopping: bool,
     pub is_unfit: bool,
     pub capacity_bytes: Option<u64>,
+    pub wait_percent: u8,
 }
 
 #[derive(Debug, Default)]
@@ -101,6 +102,7 @@ impl ClusterHealth {
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
         (observation.is_unfit, observation.capacity_bytes) = (usage.is_unfit, usage.capacity_bytes);
+        observation.wait_percent = usage.wait_percent.min(100);
         for (group, mut load) in report.loads {
             if let Some(group) = self.groups.get_mut(&group) {
                 clamp_rates(&mut load);

@@ -174,6 +174,8 @@ pub enum CopyState {
 pub struct NodeUsage {
     /// The share of recent time in which the data plane's thread was not waiting for input.
     pub busy_percent: u8,
+    /// The part of that in which it waited for a CPU, as behind other processes or a hypervisor.
+    pub wait_percent: u8,
     /// The node cannot do its job, so it should lead no group and receive no replica.
     pub is_unfit: bool,
     /// The size that its replicas, and a second copy of the largest, may reach before it refuses rows.

@@ -50,7 +50,8 @@ impl Plan<'_> {
     /// Assigns at most one partition of each cell to the cheapest cell. `may_change` selects them.
     pub fn spread_cells(&mut self, may_change: impl Fn(GroupId) -> bool) {
         let cell_count = self.cells.members().len();
-        let (mut costs, mut movable) = (vec![0; cell_count], vec![Vec::new(); cell_count]);
+        let mut costs = Vec::from_iter((0..cell_count).map(|cell| self.get_base_cost(cell)));
+        let mut movable = vec![Vec::new(); cell_count];
         for group in self.list_partitions() {
             let Some(cell) = self.cells.get_assignment(group) else { return };
             costs[cell] += self.get_cost_per_member(group, cell);
@@ -87,6 +88,18 @@ impl Plan<'_> {
             costs[to] += self.get_cost_per_member(group, to);
             self.change_cell(group, to);
         }
+    }
+
+    /// Returns the mean cost of a node of `cell` apart from its partitions.
+    fn get_base_cost(&self, cell: CellIndex) -> u64 {
+        let (members, voters) =
+            (&self.cells.members()[cell], self.topology.get_group(GroupId::AUTHORITY));
+        let get_cost = |node: &NodeId| {
+            let is_voter = voters.is_some_and(|placement| placement.replicas.contains(node));
+            self.loads.get_missing_capacity(*node)
+                + u64::from(is_voter) * self.loads.get_voter_cost()
+        };
+        members.iter().map(get_cost).sum::<u64>() / members.len() as u64
     }
 
     /// Returns the mean cost that `group` adds to a node of `cell`.

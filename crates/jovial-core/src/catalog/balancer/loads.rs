@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{MIN_READ_REPLICAS_TO_SPARE_LEADER, Topology};
 use jovial_proto::load::{LOAD_WINDOW, Load};
-use jovial_types::GroupId;
+use jovial_types::{GroupId, NodeId};
 
 use crate::Monotonic;
 use crate::catalog::CatalogView;
@@ -24,6 +24,16 @@ pub(super) const HOT_RATIO: f32 = 1.25;
 /// A partition that costs no node this many microseconds a second is not hot: ten times its load
 /// would still fit a small machine.
 pub const MIN_HOT_COST: f32 = 25_000.0;
+
+/// The time constant of a node's share of waiting for a CPU. It is long, since the balancer's own
+/// moves change that share.
+const WAIT_AVERAGING_PERIOD: Duration = Duration::from_secs(30);
+/// A node may wait for this much more of the time than the median node before it is given less.
+const WAIT_TOLERANCE: f32 = 0.1;
+/// A node that waits for this much more than that counts as having twice the mean load.
+const FULL_EXCESS_WAIT: f32 = 0.4;
+/// What each node of a cluster under load costs a replica of the timeline, in microseconds a second.
+const VOTER_COST_PER_NODE: f32 = 2000.0;
 
 /// What a partition's load costs one node, in microseconds a second.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +78,9 @@ struct PartitionLoad {
 #[derive(Debug, Default)]
 pub(super) struct Loads {
     partitions: BTreeMap<GroupId, PartitionLoad>,
+    /// The average share of the time in which each node's data thread waited for a CPU.
+    wait_shares: BTreeMap<NodeId, f32>,
+    median_wait_share: f32,
     updated_at: Monotonic,
     host_count: usize,
     /// The mean cost of the load on a node that may have partitions.
@@ -109,6 +122,32 @@ impl Loads {
             }
         }
         self.find_hot_partitions(now, view.topology(), health);
+        self.update_wait_shares(elapsed, health);
+    }
+
+    fn update_wait_shares(&mut self, elapsed: Duration, health: &ClusterHealth) {
+        let weight = elapsed.div_duration_f32(WAIT_AVERAGING_PERIOD).min(1.0);
+        self.wait_shares.retain(|node, _| health.nodes.contains_key(node));
+        for (node, observation) in &health.nodes {
+            let share = self.wait_shares.entry(*node).or_default();
+            *share += weight * (f32::from(observation.wait_percent) / 100.0 - *share);
+        }
+        let mut shares = Vec::from_iter(self.wait_shares.values().copied());
+        shares.sort_by(f32::total_cmp);
+        self.median_wait_share = shares.get(shares.len() / 2).copied().unwrap_or_default();
+    }
+
+    /// Returns the load that stands for the CPU which `node` lacks, compared with the others.
+    pub fn get_missing_capacity(&self, node: NodeId) -> u64 {
+        let share = self.wait_shares.get(&node).copied().unwrap_or_default();
+        let excess = (share - self.median_wait_share - WAIT_TOLERANCE) / FULL_EXCESS_WAIT;
+        (self.mean_cost * excess.clamp(0.0, 1.0)) as u64
+    }
+
+    /// Returns what the timeline and the control groups cost each of their voters. It grows with
+    /// the exchanges, of which a node makes more under load until it batches them.
+    pub fn get_voter_cost(&self) -> u64 {
+        (VOTER_COST_PER_NODE * self.host_count as f32).min(self.mean_cost / 2.0) as u64
     }
 
     fn find_hot_partitions(&mut self, now: Monotonic, topology: &Topology, health: &ClusterHealth) {

@@ -76,6 +76,12 @@ impl<'a> Plan<'a> {
         for placement in &topology.groups {
             plan.update_costs(placement.group, u64::saturating_add);
         }
+        for node in topology.nodes.iter().map(|entry| entry.id) {
+            let missing_capacity = loads.get_missing_capacity(node);
+            let cost = plan.costs.entry(node).or_default();
+            cost.leaders += missing_capacity;
+            cost.replicas += missing_capacity;
+        }
         plan
     }
 

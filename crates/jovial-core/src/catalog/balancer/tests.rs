@@ -39,6 +39,7 @@ struct Cluster {
     stopped: BTreeSet<NodeId>,
     unfit: BTreeSet<NodeId>,
     capacities: BTreeMap<NodeId, u64>,
+    wait_percents: BTreeMap<NodeId, u8>,
     /// The nodes whose replicas never become voters.
     stalled: BTreeSet<NodeId>,
     voters: BTreeMap<GroupId, Vec<NodeId>>,
@@ -59,6 +60,7 @@ impl Cluster {
             stopped: BTreeSet::new(),
             unfit: BTreeSet::new(),
             capacities: BTreeMap::new(),
+            wait_percents: BTreeMap::new(),
             stalled: BTreeSet::new(),
             voters: BTreeMap::new(),
             collection_loads: BTreeMap::new(),
@@ -184,6 +186,7 @@ impl Cluster {
             let report = reports.remove(&node.id).unwrap_or_default();
             let usage = NodeUsage {
                 busy_percent: 0,
+                wait_percent: self.wait_percents.get(&node.id).copied().unwrap_or(20),
                 is_unfit: self.unfit.contains(&node.id),
                 capacity_bytes: self.capacities.get(&node.id).copied(),
                 stored_bytes: self.stored_bytes.clone(),
@@ -415,6 +418,24 @@ fn ignore_brief_stalls_of_single_nodes() {
         change_count += cluster.run_for(3);
     }
     assert_eq!(change_count, 0);
+}
+
+#[test]
+fn give_less_to_a_node_that_waits_for_its_cpu() {
+    let mut cluster = Cluster::new(&[""; 12]);
+    (0..480).for_each(|index| cluster.add_tenant(&format!("t{index}"), 5, 100));
+    cluster.run_for(60);
+    cluster.wait_percents.insert(NodeId(12), 90);
+    assert_eq!(cluster.run_for(3), 0);
+    cluster.wait_percents.insert(NodeId(12), 60);
+    cluster.run_for(120);
+    let partitions = cluster.topology().partitions().iter();
+    assert!(partitions.filter(|it| it.replicas.contains(&NodeId(12))).count() < 13);
+    assert_eq!(cluster.get_node_loads()[11], 0);
+    assert_eq!(cluster.run_for(300), 0);
+    cluster.wait_percents.clear();
+    cluster.run_for(120);
+    assert!(cluster.get_node_loads()[11] > 0);
 }
 
 fn count_hot_partitions(cluster: &Cluster) -> usize {
