@@ -75,4 +75,5 @@ Spacing the frames lowers both the CPU time and the latency. Serving clients on 
   for the same interval they were 110 and 297 ms, and 7 millicores. One pair of runs does not settle it, and that variant was not measured on a free CPU.
 - **Without pressure, the cost still grows with the cluster,** since nothing waits. An eighth of `growth.toml` took 4.9 cores on 6 nodes and 14.6 on 24, against 8.6 and 15.9 before.
   That was measured before messages took the grid.
-- A real CPU quota and separate small machines were not measured. The simulator does not run the policy yet.
+- A real CPU quota was not measured. The simulator does not run the policy yet.
+- On separate small machines, the ticks of requests cost more than they saved and were removed. The pressure also follows the sum of both shares since then. See [small-machines.md](small-machines.md).

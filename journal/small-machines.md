@@ -267,3 +267,46 @@ remains is fewer round trips and fewer syncs, not other waits.
 **Question for 12 machines.** On loopback, a quarter of the growth load on 0.58 of a core for each node has a p99 of 50 to 70 ms. There a packet costs
 a few microseconds, and nothing throttles the cores. On 2-core machines, do the packets or the store's own work bind, does the batch policy
 see the pressure, and how far are 3, 5 and 12 nodes from the skeleton on the same machines? One machine cannot show that.
+
+Each figure is one run with direct connections and TLS, at `b4df17b7` or shortly after. The hosts were contended: a store machine lost 0.05 to 1.0 of
+a core to its hypervisor, a client machine up to 3 of 8, and a datagram's round trip under load was 3 to 6 ms at the p50 and 14 to 50 at the p99.
+
+| Run | Visible p50 / p99, ms | Skeleton on the same machines |
+|---|---|---|
+| A quarter of the growth load on 12 nodes | The seconds' p99 was 135 to 315 | 33 / 70 |
+| Its burst of 3.125 | 60,000 of 62,500 writes a second, no failed call, and a p99 of up to 5.9 s, from queues at a few leaders | 39 / 90 |
+| `brief.toml` on 3 nodes | 39 / 108 | Not run |
+
+A store machine was 60% busy. The node took 0.6 of a core, of which 0.37 was its data thread. The tunnel took 0.3 for 5,400 packets and 8 MB a second,
+and the kernel's disk threads 0.2. So a packet and a sync cost two to four times what they do on loopback.
+
+**Second question for 12 machines.** The first run had a steady p99 of 155 to 260 ms on machines that were 60% busy, against the skeleton's 70.
+Which of the policy's intervals, the transit hops and the hubs make that gap, and what does removing each cost in packets there?
+
+On a second set of machines, the settings took turns every 4 s within one run. Figures are medians of the seconds. Rows of one block are comparable.
+
+| Rounds / request ticks / replies, ms | Commit p50 | Visible p99 | Machine busy, % of a core | Packets a second |
+|---|---|---|---|---|
+| **12 nodes, 6 turns each** (the skeleton had 37 and 110) | | | | |
+| 4 / 16 / 8, as before | 57 | 163 | 111 | 4,300 |
+| 4 / 0 / 4 | 49 | 127 | 112 | 4,450 |
+| That without hubs | 45 | 121 | 114 | 4,450 |
+| That with the data thread at a nice value of -10 | 48 | 130 | 114 | 4,500 |
+| 3 / 0 / 4, with both, and without transit | 41 | 128 | 125 | 5,800 |
+| **12 nodes, 3 turns each** | | | | |
+| 4 / 16 / 8 | 59 | 145 | 115 | 4,450 |
+| 4 / 0 / 4 | 50 | 139 | 114 | 4,600 |
+| 2 / 0 / 4 | 50 | 156 | 125 | 5,100 |
+| 0 / 0 / 4 | 54 | 161 | 128 | 5,800 |
+| 0 / 16 / 4 | 60 | 250 | 126 | 5,800 |
+| **3 nodes, `brief.toml`, 3 turns each** (the skeleton had 14 and 38) | | | | |
+| 4 / 16 / 8 | 33 | 85 | 96 | 3,600 |
+| 4 / 0 / 4 | 23 | 65 | 107 | 3,800 |
+| 2 / 0 / 4 | 18 | 49 | 121 | 4,800 |
+| 0 / 0 / 2, at a nice value of -10 | 20 | 71 | 139 | 6,000 |
+
+- **Request ticks cost 8 to 10 ms and saved 3% of the packets,** so they are gone.
+- The best round was 2 ms where the data thread had work for 55% of the time, and 4 ms where it had for 70%. The pressure now follows that share too.
+- **Wrong guess: that the rounds make most of the gap.** On 12 nodes shorter rounds gained nothing, since the hypervisor then took more.
+  The p99 follows the stolen time, and the skeleton itself had 70 on one set of machines and 110 on the other.
+- Hubs cost 4 ms on 12 nodes and saved nothing there. They stay, since they are meant for 48.

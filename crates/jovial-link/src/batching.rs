@@ -14,11 +14,11 @@ use crate::MAX_WRITE_DELAY;
 pub const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(4);
 /// A shorter sleep costs more than it saves.
 pub const MIN_PAUSE: Duration = Duration::from_micros(100);
-/// The rounds that a commit takes from its gateway to its followers' syncs and back.
-const ROUNDS_PER_COMMIT: u32 = 4;
 /// The pressure is full from this share of waiting, and this share of running. A thread that runs
 /// much less has nothing to save, however long it waits.
 const FULL_PRESSURE_SHARE: f64 = 0.15;
+/// It also needs this sum of both shares. Below it the thread has time for more rounds.
+const FULL_PRESSURE_BUSY_SHARE: f64 = 0.75;
 /// Other threads take work from the data thread while it runs for a share above the range, and return
 /// it below the range.
 const OFFLOAD_CPU_SHARES: std::ops::Range<f64> = 0.4..0.8;
@@ -38,9 +38,6 @@ pub struct BatchPolicy {
     /// Between the data thread's rounds. In each it reads its sockets, runs its plane, starts a sync
     /// and writes its sockets.
     pub round_interval: Duration,
-    /// Clients' requests start at multiples of this on the wall clock. It is a power of two of
-    /// milliseconds or zero, so the requests of all nodes share the entries, syncs and frames that follow.
-    pub request_interval: Duration,
     /// Whether other threads serve the clients, which costs more CPU time and raises the peak.
     pub should_offload: bool,
 }
@@ -102,18 +99,17 @@ impl LoadMeter {
     }
 
     fn derive_policy(&self) -> BatchPolicy {
-        let scale_share = |share: f64| (share / FULL_PRESSURE_SHARE).min(1.0).powi(2);
-        let pressure = scale_share(self.cpu_share) * scale_share(self.wait_share);
+        let scale_share = |share: f64, full_share: f64| (share / full_share).min(1.0).powi(2);
+        let pressure = scale_share(self.cpu_share, FULL_PRESSURE_SHARE)
+            * scale_share(self.wait_share, FULL_PRESSURE_SHARE)
+            * scale_share(self.cpu_share + self.wait_share, FULL_PRESSURE_BUSY_SHARE);
         let interval = MAX_ROUND_INTERVAL.mul_f64(pressure);
-        let request_interval_ms = (interval * ROUNDS_PER_COMMIT).as_millis();
         let offload_share = match self.policy.should_offload {
             true => OFFLOAD_CPU_SHARES.start,
             false => OFFLOAD_CPU_SHARES.end,
         };
         BatchPolicy {
             round_interval: if interval < MIN_PAUSE { Duration::ZERO } else { interval },
-            request_interval: (request_interval_ms.checked_ilog2())
-                .map_or(Duration::ZERO, |exponent| Duration::from_millis(1 << exponent)),
             should_offload: self.cpu_share > offload_share,
         }
     }
@@ -147,13 +143,12 @@ mod tests {
     #[test]
     fn batch_fully_under_pressure_and_stop_after_it() {
         let mut meter = LoadMeter::default();
-        let policy = run_load(&mut meter, 0.2, 0.3);
+        let policy = run_load(&mut meter, 0.2, 0.6);
         assert_eq!(policy.round_interval, MAX_ROUND_INTERVAL);
-        assert_eq!(policy.request_interval, Duration::from_millis(16));
         assert!(!policy.should_offload);
         let frame_intervals = [1, 64, 10_000].map(|count| policy.get_frame_interval(count));
         assert_eq!(frame_intervals, [8, 32, 50].map(Duration::from_millis));
-        assert_eq!(run_load(&mut meter, 0.2, 0.1).request_interval, Duration::from_millis(4));
+        assert_eq!(run_load(&mut meter, 0.35, 0.2).round_interval.as_millis(), 2);
         assert_eq!(run_load(&mut meter, 0.01, 0.0), BatchPolicy::default());
     }
 

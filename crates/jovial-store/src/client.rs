@@ -106,7 +106,7 @@ pub async fn serve_client(
         connection
             .node
             .planes
-            .requests
+            .data
             .push(Event::Input(Input::ClientDisconnected { connection: id }));
     }
     connection.client.sender.close();
@@ -146,7 +146,7 @@ impl ClientConnection {
             while let Some(frame) = reader.take_buffered()? {
                 self.handle_frame(frame, reader.last_frame_bytes());
             }
-            self.node.planes.requests.extend(self.data_requests.drain(..));
+            self.node.planes.data.extend(self.data_requests.drain(..));
             if self.flush_own_responses() > MAX_QUEUED_RESPONSE_BYTES {
                 self.client.sender.wait_for_capacity(MAX_QUEUED_RESPONSE_BYTES).await;
             }

@@ -43,7 +43,6 @@ mod peers;
 mod plane;
 mod reachability;
 mod reads;
-mod request_queue;
 mod responder;
 mod snapshot;
 mod storage_queue;

@@ -24,7 +24,6 @@ use crate::member::Member;
 use crate::node::Node;
 use crate::outputs::OutputQueue;
 use crate::peers::LinkEvent;
-use crate::request_queue::RequestQueue;
 use crate::responder::Responder;
 use crate::write_pressure::describe_pressure;
 
@@ -80,8 +79,6 @@ pub enum Event {
 pub struct PlaneMailboxes {
     pub control: Mailbox<Event>,
     pub data: Mailbox<Event>,
-    /// What clients send to the data plane, which takes it through a [`RequestQueue`].
-    pub requests: Mailbox<Event>,
 }
 
 impl PlaneMailboxes {
@@ -133,13 +130,9 @@ impl PlaneDriver {
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
         let io_poll = IoPoll::new().expect("the process has a file descriptor for each plane");
-        let requests = (self.kind == PlaneKind::Data).then(|| self.member.planes.requests.clone());
-        let mut requests = RequestQueue::new(requests.unwrap_or_default())
-            .expect("the process has a file descriptor for each plane");
         loop {
             let policy = self.member.batching.get_policy();
             mailbox.take_all(&mut events);
-            requests.take_due(policy.request_interval, &mut events);
             let now = clock.read();
             plane.prepare_batch(&self.member);
             for event in events.drain(..) {
@@ -163,9 +156,7 @@ impl PlaneDriver {
                 timer.as_mut().reset(deadline);
             }
             poll_fn(|context| {
-                if mailbox.poll_nonempty(context).is_ready()
-                    || requests.poll_due(context).is_ready()
-                {
+                if mailbox.poll_nonempty(context).is_ready() {
                     return Poll::Ready(());
                 }
                 timer.as_mut().poll(context)
