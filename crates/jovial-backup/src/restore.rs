@@ -447,7 +447,7 @@ impl<'a> Restore<'a> {
                 inputs.map(|(index, it)| build_reference(it, view.dropped_inputs.contains(&index)));
             let (output, inputs) = (build_reference(&view.name, false), inputs.collect());
             let (cluster, plan) = (view.cluster.clone(), view.plan.clone());
-            ViewDefinition { output, cluster, plan, inputs, created_at }
+            ViewDefinition { output, cluster, plan, inputs, created_at, revision: 0 }
         };
         let views = self.iter_undefined_views().filter(|view| !deferred.contains_key(&*view.name));
         let definitions = Vec::from_iter(views.map(build_definition));

@@ -23,12 +23,15 @@ use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
     get_views_table_spec, validate_cluster_name,
 };
+use crate::replacement::remove_predecessor;
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
 /// The most inputs of one view.
 const MAX_INPUT_COUNT: usize = 64;
 /// The most views in a chain. A new view, and a latest read, wait for each of them in turn.
 const MAX_DEPTH: usize = 32;
+/// Each assignment has a copy of the plan.
+const MAX_PLAN_BYTES: usize = 128 << 10;
 
 /// A view to create.
 #[derive(Clone, Debug)]
@@ -54,18 +57,22 @@ pub async fn create_views(
     specs: &[ViewSpec],
 ) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
-    specs.iter().try_for_each(|spec| validate_spec(workload, spec))?;
+    for spec in specs {
+        validate_cluster_name(&spec.cluster)?;
+        validate_plan(workload, &spec.plan, spec.inputs.len())?;
+    }
     repair_views(lease).await?;
     let mut inputs = Vec::new();
     for spec in specs {
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
     // A view that is dropped before this read has no definition in it, and fails the next check.
-    let existing: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
+    let existing: Vec<DefinitionRecord> =
+        read_records(client, &get_views_table_spec().name).await?;
     let distinct_inputs = Vec::from_iter(BTreeSet::from_iter(inputs.iter().flatten().cloned()));
     check_inputs(client, &distinct_inputs).await?;
-    check_depth(&existing, distinct_inputs.iter())?;
-    let mut upstream: Vec<_> = existing.into_iter().map(|view| view.output).collect();
+    check_chains(&existing, &distinct_inputs, None)?;
+    let mut upstream: Vec<_> = existing.into_iter().map(|it| it.view.output).collect();
     upstream
         .retain(|output| distinct_inputs.binary_search_by_key(&output.id, Collection::id).is_ok());
     let hold = CreationHold::acquire(lease, &distinct_inputs).await?;
@@ -82,6 +89,7 @@ pub async fn create_views(
             plan: spec.plan.clone(),
             inputs: inputs.iter().map(Into::into).collect(),
             created_at,
+            revision: 0,
         });
     }
     let complete = async {
@@ -164,8 +172,8 @@ pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Resu
     transaction.commit().await.map(drop)
 }
 
-/// Publishes the hidden outputs that have a definition, and completes the drops that have begun.
-/// Returns the definitions that it found, including those.
+/// Publishes the hidden outputs that have a definition, completes the drops that have begun, and
+/// removes the definitions that have been replaced. Returns the definitions that it found, including those.
 pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
     let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
@@ -176,6 +184,11 @@ pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
             None => retract_definition(lease, &record.view.output).await?,
             Some(_) if record.is_dropping => complete_drop(lease, &record.view.output).await?,
             Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),
+            Some(_) if record.predecessor.is_some() => {
+                if let Err(error) = remove_predecessor(lease, record).await {
+                    tracing::warn!(%error, "leaving a replaced definition to a later call");
+                }
+            }
             Some(_) => {}
         }
     }
@@ -203,31 +216,52 @@ async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Resu
     retract.await.map(drop)
 }
 
-/// Fails with `invalid` if a view of `inputs` would end a chain of more than `MAX_DEPTH` views.
-fn check_depth<'a>(
-    views: &[ViewDefinition],
-    inputs: impl Iterator<Item = &'a Collection>,
+/// Fails with `invalid` if a view of `inputs` would be in a cycle, or in a chain of more than
+/// `MAX_DEPTH` views. `output` is `None` for a new view.
+pub(crate) fn check_chains(
+    records: &[DefinitionRecord],
+    inputs: &[Collection],
+    output: Option<CollectionId>,
 ) -> Result<()> {
-    let mut level: BTreeSet<_> = inputs.map(Collection::id).collect();
-    for _ in 0..MAX_DEPTH {
-        let upstream = views.iter().filter(|view| level.contains(&view.output.id));
-        level = upstream.flat_map(|view| &view.inputs).map(|input| input.id).collect();
-        if level.is_empty() {
+    let mut upstream_ids = BTreeSet::from_iter(inputs.iter().map(Collection::id));
+    let (mut downstream_ids, mut depth) = (BTreeSet::from_iter(output), 1);
+    while depth <= MAX_DEPTH {
+        if output.is_some_and(|output| upstream_ids.contains(&output)) {
+            return Err(Error::invalid("the view would depend on itself"));
+        }
+        let upstream = records.iter().filter(|it| upstream_ids.contains(&it.view.output.id));
+        upstream_ids = upstream.flat_map(|it| it.iter_inputs()).map(|input| input.id).collect();
+        if upstream_ids.is_empty() {
+            break;
+        }
+        depth += 1;
+    }
+    while depth <= MAX_DEPTH {
+        let is_reader =
+            |it: &&DefinitionRecord| it.iter_inputs().any(|it| downstream_ids.contains(&it.id));
+        downstream_ids = records.iter().filter(is_reader).map(|it| it.view.output.id).collect();
+        if downstream_ids.is_empty() {
             return Ok(());
         }
+        depth += 1;
     }
     Err(Error::invalid(format!("the chain of views would be too long: max_depth={MAX_DEPTH}")))
 }
 
-fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
-    validate_cluster_name(&spec.cluster)?;
-    let input_count = spec.inputs.len();
+pub(crate) fn validate_plan(workload: &dyn Workload, plan: &str, input_count: usize) -> Result<()> {
     if !(1..=MAX_INPUT_COUNT).contains(&input_count) {
         return Err(Error::invalid(format!(
             "a view has 1 to {MAX_INPUT_COUNT} inputs: input_count={input_count}"
         )));
     }
-    workload.validate_plan(&spec.plan, input_count)
+    // JSON takes six bytes for a control character.
+    let plan_bytes = serde_json::to_string(plan).map_or(usize::MAX, |quoted| quoted.len() - 2);
+    if plan_bytes > MAX_PLAN_BYTES {
+        return Err(Error::invalid(format!(
+            "the plan is too large as a JSON string: plan_bytes={plan_bytes}, limit={MAX_PLAN_BYTES}"
+        )));
+    }
+    workload.validate_plan(plan, input_count)
 }
 
 /// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
@@ -257,7 +291,7 @@ async fn mark_definition(lease: &Lease, output: &CollectionReference) -> Result<
         for row in snapshot.rows(0) {
             let record = decode_records::<DefinitionRecord>([row]).pop();
             let Some(record) = record.filter(|record| !record.is_dropping) else { continue };
-            reader_count += usize::from(record.view.inputs.contains(output));
+            reader_count += usize::from(record.iter_inputs().any(|input| input.id == output.id));
             if record.view.output == *output {
                 let marked = DefinitionRecord { is_dropping: true, ..record };
                 transaction.write(&table, row.key, row.value, -row.diff);
@@ -304,10 +338,15 @@ async fn drop_undefined_output(client: &Client, name: &str) -> Result<bool> {
     }
 }
 
-/// Returns every view, in order of name.
+/// Returns every view, in order of name. One that is being replaced has its new definition.
 pub async fn list_views(client: &Client) -> Result<Vec<ViewDefinition>> {
-    let views: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
-    let ids: Vec<_> = views.iter().map(|view| view.output.id).collect();
+    Ok(list_records(client).await?.into_iter().map(|record| record.view).collect())
+}
+
+/// Returns the records whose outputs are visible, in order of name.
+pub(crate) async fn list_records(client: &Client) -> Result<Vec<DefinitionRecord>> {
+    let views: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
+    let ids: Vec<_> = views.iter().map(|record| record.view.output.id).collect();
     let pairs = views.into_iter().zip(client.get_catalog_entries(&ids).await?);
     let pairs =
         pairs.filter(|(_, entry)| entry.as_ref().is_some_and(|it| !it.is_dropped && !it.is_hidden));

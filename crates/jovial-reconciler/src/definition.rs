@@ -35,7 +35,7 @@ impl From<&Collection> for CollectionReference {
     }
 }
 
-/// What a view computes. It never changes.
+/// What a view computes. A replacement is another definition with the same `output` and `cluster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewDefinition {
     /// The source that has the view's contents.
@@ -48,9 +48,20 @@ pub struct ViewDefinition {
     pub inputs: Vec<CollectionReference>,
     /// The first timestamp to compute, so that one picked after the view's creation is readable.
     pub created_at: Timestamp,
+    /// Distinguishes the definitions of one view. The first has 0. The output's contents follow the
+    /// definition that has the `revision` of its description.
+    #[serde(default)]
+    pub revision: u64,
 }
 
+/// The output and the revision of a definition.
+pub(crate) type DefinitionId = (CollectionId, u64);
+
 impl ViewDefinition {
+    pub(crate) fn get_id(&self) -> DefinitionId {
+        (self.output.id, self.revision)
+    }
+
     /// Iterates over the inputs, and then the output.
     pub(crate) fn iter_collections(&self) -> impl Iterator<Item = &CollectionReference> {
         self.inputs.iter().chain([&self.output])
@@ -68,16 +79,60 @@ impl ViewDefinition {
 }
 
 /// A row of the table of views. Readers that only need the definition decode that alone.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DefinitionRecord {
     #[serde(flatten)]
     pub view: ViewDefinition,
     /// A drop has found that no view reads this one, and none may from then on.
     #[serde(default)]
     pub is_dropping: bool,
+    /// The definition that `view` replaces, which is maintained until `view` has taken effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<ViewDefinition>,
 }
 
-/// A controller's command to a worker.
+impl DefinitionRecord {
+    pub fn new(view: ViewDefinition) -> Self {
+        Self { view, is_dropping: false, predecessor: None }
+    }
+
+    pub fn iter_definitions(&self) -> impl Iterator<Item = &ViewDefinition> {
+        self.predecessor.iter().chain([&self.view])
+    }
+
+    pub fn iter_inputs(&self) -> impl Iterator<Item = &CollectionReference> {
+        self.iter_definitions().flat_map(|view| &view.inputs)
+    }
+
+    /// Returns the definition that is in effect while the output has `revision`.
+    pub fn select_definition(&self, revision: Option<u64>) -> &ViewDefinition {
+        let predecessor = self.predecessor.as_ref();
+        predecessor.filter(|_| revision != Some(self.view.revision)).unwrap_or(&self.view)
+    }
+
+    pub fn get_succession(&self, view: &ViewDefinition) -> Succession {
+        match &self.predecessor {
+            None => Succession::None,
+            Some(_) if view.revision == self.view.revision => Succession::Successor,
+            Some(_) => Succession::Predecessor,
+        }
+    }
+}
+
+/// The part of a definition in a replacement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Succession {
+    /// The view has no other definition.
+    #[default]
+    None,
+    /// It is being replaced, and may not take effect again once it has been.
+    Predecessor,
+    /// It takes effect once it has hydrated.
+    Successor,
+}
+
+/// A controller's command to a worker, for one replica of a view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     /// The epoch of the controller. A new controller rewrites every assignment under its own.
@@ -86,10 +141,21 @@ pub struct Assignment {
     pub worker: LeaseId,
     /// The view to maintain.
     pub view: ViewDefinition,
+    /// Whether the view has another definition.
+    #[serde(default)]
+    pub succession: Succession,
+    /// The replica is moving, and stays only until the view's other replicas are current.
+    #[serde(default)]
+    pub is_outgoing: bool,
 }
 
 pub(crate) fn get_views_table_spec() -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/views")).with_retention(SYSTEM_TABLE_RETENTION)
+}
+
+pub(crate) fn get_clusters_table_spec() -> CollectionSpec {
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/clusters"))
+        .with_retention(SYSTEM_TABLE_RETENTION)
 }
 
 pub(crate) fn get_assignments_table_spec(cluster: &str) -> CollectionSpec {
@@ -168,6 +234,7 @@ pub(crate) mod tests {
             plan: "union".into(),
             inputs: inputs.iter().copied().map(to_reference).collect(),
             created_at: Timestamp(1),
+            revision: 0,
         }
     }
 

@@ -5,21 +5,23 @@
 //!
 //! 1. [`create_views`] adds a definition to the table `system/views`.
 //! 2. The cluster's controller ([`run_controller`]) holds the view's inputs where the view would
-//!    resume. The elected one writes the definition and a live worker to the table
+//!    resume. The elected one writes the definition and a live worker for each replica to the table
 //!    `system/assignments.CLUSTER`, under its epoch.
-//! 3. That worker ([`run_worker`]) listens to the inputs, runs the workload's [`Dataflow`], and
-//!    appends the result through the output's write handle. It records the view's state in the
-//!    table `system/replicas.CLUSTER`, for [`list_view_statuses`].
+//! 3. Each such worker ([`run_worker`]) listens to the inputs, runs the workload's [`Dataflow`], and
+//!    appends the result through the output's shared write handle. It records the replica's state
+//!    in the table `system/replicas.CLUSTER`, for [`list_view_statuses`].
 //!
 //! Correctness does not depend on the controller. Every worker computes the same updates for a
 //! timestamp, and compare-and-append accepts them once.
 
 mod catalog;
+mod cluster;
 mod controller;
 mod creation_hold;
 mod definition;
 pub mod metrics;
 mod mirror;
+mod replacement;
 mod replica;
 mod retry;
 mod status;
@@ -31,14 +33,16 @@ pub use catalog::{
     DefinitionHistory, ViewSpec, create_views, define_views, drop_view, ensure_table,
     list_assignments, list_views, repair_views,
 };
+pub use cluster::{ClusterStatus, list_clusters, set_replica_count};
 pub use controller::run_controller;
 pub use definition::{
-    Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition, decode_definitions,
+    Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,
 };
+pub use replacement::{begin_replacement, replace_view, wait_for_replacement};
 pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;
 pub use tokio_util::sync::CancellationToken;
 pub use view_state::{ViewStatus, list_view_statuses};
 pub use worker::run_worker;
-pub use workload::{Dataflow, DataflowTask, ProcessOptions, Workload};
+pub use workload::{Dataflow, DataflowTask, ExternalWorkload, ProcessOptions, Workload};

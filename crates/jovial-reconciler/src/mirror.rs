@@ -5,15 +5,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use jovial_client::{
-    ErrorKind, Lease, ListenOptions, ListenStart, ReadTarget, ReadTime, Result, Row,
+    Client, ErrorKind, Lease, ListenOptions, ListenStart, ReadTarget, ReadTime, Result, Row,
 };
 use serde::de::DeserializeOwned;
 
-use crate::definition::decode_records;
+use crate::definition::{SYSTEM_TENANT, decode_records};
 use crate::retry::RETRY_DELAY;
 
-/// Calls `publish` with the records of the table `table_name`, at first and after each change. The
-/// table need not exist yet. Fails only if the credential may not read it.
+/// Calls `publish` with the records of the table `table_name`, at first and after each change. A
+/// table that does not exist has none. Fails only if the credential may not read it.
 pub(crate) async fn follow_table<T: DeserializeOwned>(
     lease: &Lease,
     table_name: &str,
@@ -23,11 +23,22 @@ pub(crate) async fn follow_table<T: DeserializeOwned>(
         let Err(error) = listen_to_table(lease, table_name, &mut publish).await;
         match error.kind {
             ErrorKind::Denied | ErrorKind::Invalid => return Err(error),
-            ErrorKind::NotFound => tracing::debug!(table_name, "waiting for a system table"),
+            ErrorKind::NotFound => {
+                publish(Vec::new());
+                if let Err(error) = wait_for_table(lease.client(), table_name).await {
+                    tracing::warn!(table_name, %error, "cannot wait for a system table");
+                }
+            }
             _ => tracing::warn!(table_name, %error, "reading a system table again"),
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+async fn wait_for_table(client: &Client, table_name: &str) -> Result<()> {
+    let mut catalog = client.watch_catalog(Some(SYSTEM_TENANT));
+    while !catalog.next_change().await?.created.iter().any(|table| table.name() == table_name) {}
+    Ok(())
 }
 
 async fn listen_to_table<T: DeserializeOwned>(

@@ -1,12 +1,17 @@
 //! What workers record about their views, in the table `system/replicas.CLUSTER`.
 //!
-//! A *replica* is one worker's copy of a view. A view has two while it moves. Each worker writes the
-//! rows under its own key, and the elected controller removes those of workers that have left.
+//! A *replica* is one worker's copy of a view. Each worker writes the rows under its own key, and
+//! the elected controller removes those of workers that have left.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use jovial_client::{CollectionId, LeaseId};
+use jovial_client::{Client, CollectionId, LeaseId, Result};
 use serde::{Deserialize, Serialize};
+
+use crate::ViewDefinition;
+use crate::catalog::read_records;
+use crate::definition::{DefinitionId, get_replicas_table_spec};
 
 /// The state of a view, or of one of its replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +47,20 @@ pub(crate) struct Replica {
     /// The error that ended the previous run of a hydrating replica.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart_cause: Option<String>,
+    /// It has built its state, and needs the output's exclusive write handle to become current.
+    #[serde(default)]
+    pub needs_writer: bool,
 }
 
 impl Replica {
+    pub fn is_current(&self) -> bool {
+        self.state == ViewState::Current
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.state, ViewState::Failed { .. })
+    }
+
     /// A view has the state of its replica with the highest rank, which decides what readers get.
     pub fn get_rank(&self) -> u8 {
         match self.state {
@@ -59,7 +75,58 @@ impl Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub(crate) enum Report {
-    Replica { worker: LeaseId, view: CollectionId, replica: Replica },
+    Replica {
+        worker: LeaseId,
+        view: CollectionId,
+        #[serde(default)]
+        revision: u64,
+        replica: Replica,
+    },
+    /// The worker exits once it has no assignment.
+    Draining { worker: LeaseId },
+}
+
+/// The rows of one or several tables, indexed.
+#[derive(Debug, Default)]
+pub(crate) struct Reports {
+    replicas: BTreeMap<(DefinitionId, LeaseId), Replica>,
+    pub draining_workers: BTreeSet<LeaseId>,
+}
+
+impl FromIterator<Report> for Reports {
+    fn from_iter<I: IntoIterator<Item = Report>>(rows: I) -> Self {
+        let mut reports = Self::default();
+        for report in rows {
+            match report {
+                Report::Replica { worker, view, revision, replica } => {
+                    reports.replicas.insert(((view, revision), worker), replica);
+                }
+                Report::Draining { worker } => _ = reports.draining_workers.insert(worker),
+            }
+        }
+        reports
+    }
+}
+
+impl Reports {
+    pub fn get_replica(&self, view: &ViewDefinition, worker: LeaseId) -> &Replica {
+        static UNREPORTED: Replica =
+            Replica { state: ViewState::Hydrating, restart_cause: None, needs_writer: false };
+        self.replicas.get(&(view.get_id(), worker)).unwrap_or(&UNREPORTED)
+    }
+
+    pub fn iter_replicas(&self, view: &ViewDefinition) -> impl Iterator<Item = &Replica> {
+        let id = view.get_id();
+        self.replicas.range((id, LeaseId(0))..=(id, LeaseId(u64::MAX))).map(|(_, replica)| replica)
+    }
+
+    pub fn retain_workers(&mut self, workers: &BTreeSet<LeaseId>) {
+        self.replicas.retain(|(_, worker), _| workers.contains(worker));
+    }
+}
+
+pub(crate) async fn read_reports(client: &Client, cluster: &str) -> Result<Vec<Report>> {
+    read_records(client, &get_replicas_table_spec(cluster).name).await
 }
 
 /// Returns the key of the rows of `worker`.

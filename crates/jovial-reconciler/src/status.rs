@@ -6,8 +6,9 @@ use std::time::Duration;
 use jovial_client::diagnosis::{QUERY_TIMEOUT, StatusReport, ViewReport, format_duration};
 use jovial_client::{Client, Error, ErrorKind, OwnerKind, Result};
 
-use crate::view_state::Observation;
-use crate::{ViewState, ViewStatus, list_views};
+use crate::catalog::list_records;
+use crate::view_state::{Observation, describe_replacement};
+use crate::{ViewState, ViewStatus};
 
 /// A view that is further behind the present needs attention.
 const STALE_VIEW_LAG: Duration = Duration::from_secs(30);
@@ -18,7 +19,7 @@ pub async fn report_status(client: &Client) -> Result<StatusReport> {
     let client = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
     let unavailable = |cause| Err(Error::new(ErrorKind::Unavailable, cause));
     let observe = async {
-        let views = list_views(&client).await?;
+        let views = list_records(&client).await?;
         Ok((Observation::collect(&client, &views).await?, views))
     };
     let result = if report.available {
@@ -31,7 +32,7 @@ pub async fn report_status(client: &Client) -> Result<StatusReport> {
         if !views.is_empty() && observation.descriptions.is_empty() {
             report.unknown.push("the lags of views: a partition does not answer".into());
         }
-        add_views(&mut report, &observation, &observation.compute_statuses(views));
+        add_views(&mut report, &observation, &observation.compute_statuses(&views));
     }
     Ok(report)
 }
@@ -65,6 +66,10 @@ fn add_views(report: &mut StatusReport, observation: &Observation, views: &[View
     };
     let (failed, stale) = unhealthy.split_at(unhealthy.partition_point(|it| has_failed(it)));
     report.add_problems(failed.iter().map(describe_view));
+    report.add_problems(views.iter().filter_map(|view| {
+        let (_, state) = view.replacement.as_ref().filter(|it| it.1 != ViewState::Hydrating)?;
+        Some(format!("view {}: {}", view.definition.output.name, describe_replacement(state)))
+    }));
 
     let is_ahead = |view: &&ViewStatus| {
         let description = observation.descriptions.get(&view.definition.output.id);

@@ -9,10 +9,10 @@ use jovial_client::{
     Client, CollectionDescription, CollectionId, LeaseId, Member, OwnerKind, Result, Timestamp,
 };
 
-use crate::catalog::{read_records, select_live_ids};
-use crate::definition::get_replicas_table_spec;
-use crate::replica::{Replica, Report, ViewState};
-use crate::{ViewDefinition, list_views};
+use crate::ViewDefinition;
+use crate::catalog::{list_records, select_live_ids};
+use crate::definition::DefinitionRecord;
+use crate::replica::{Replica, Reports, ViewState, read_reports};
 
 /// See [`list_view_statuses`].
 #[derive(Clone, Debug)]
@@ -24,15 +24,18 @@ pub struct ViewStatus {
     /// How far its upper, or its creation if that is later, is behind the present. `None` if it has
     /// failed, or if a partition does not answer.
     pub lag: Option<Duration>,
-    /// Why it has failed, is hydrating or is over 2 s behind.
+    /// Why it has failed, is hydrating or is over 2 s behind, or else the state of `replacement`.
     pub cause: Option<String>,
+    /// The live workers whose replicas are current.
+    pub current_replica_count: usize,
+    /// The definition that has yet to replace `definition`, with its state.
+    pub replacement: Option<(ViewDefinition, ViewState)>,
 }
 
 /// Returns every view with its state, in order of name.
 pub async fn list_view_statuses(client: &Client) -> Result<Vec<ViewStatus>> {
-    let views = list_views(client).await?;
-    let observation = Observation::collect(client, &views).await?;
-    Ok(observation.compute_statuses(views))
+    let records = list_records(client).await?;
+    Ok(Observation::collect(client, &records).await?.compute_statuses(&records))
 }
 
 /// What the store has about a set of views.
@@ -40,8 +43,8 @@ pub async fn list_view_statuses(client: &Client) -> Result<Vec<ViewStatus>> {
 pub(crate) struct Observation {
     /// The clusters and kinds that have a process which is not leaving.
     processes: Vec<(String, OwnerKind)>,
-    /// The replica with the highest rank on a live worker, by output.
-    replicas: BTreeMap<CollectionId, Replica>,
+    /// Those of live workers.
+    reports: Reports,
     live_ids: BTreeSet<CollectionId>,
     /// Empty if a partition does not answer.
     pub descriptions: BTreeMap<CollectionId, CollectionDescription>,
@@ -49,30 +52,25 @@ pub(crate) struct Observation {
 }
 
 impl Observation {
-    pub async fn collect(client: &Client, views: &[ViewDefinition]) -> Result<Self> {
+    pub async fn collect(client: &Client, records: &[DefinitionRecord]) -> Result<Self> {
+        let views = Vec::from_iter(records.iter().flat_map(DefinitionRecord::iter_definitions));
         if views.is_empty() {
             return Ok(Self::default());
         }
         let clusters = BTreeSet::from_iter(views.iter().map(|view| &view.cluster));
-        let read_reports = async |cluster: &String| {
-            read_records::<Report>(client, &get_replicas_table_spec(cluster).name).await
-        };
+        let reads = Vec::from_iter(clusters.into_iter().map(|it| read_reports(client, it)));
         let ids = Vec::from_iter(views.iter().flat_map(|it| it.iter_collections()).map(|it| it.id));
         let mut membership = client.watch_membership(None);
         let (reports, membership, live_ids) = tokio::try_join!(
-            try_join_all(Vec::from_iter(clusters.into_iter().map(read_reports))),
+            try_join_all(reads),
             membership.next_membership(),
             select_live_ids(client, ids.into_iter())
         )?;
         let mut members: Vec<Member> = membership.members;
         members.retain(|member| !member.is_leaving);
         let leases: BTreeSet<LeaseId> = members.iter().map(|member| member.lease).collect();
-        let mut reports = Vec::from_iter(reports.into_iter().flatten().filter_map(
-            |Report::Replica { worker, view, replica }| {
-                leases.contains(&worker).then_some((view, replica))
-            },
-        ));
-        reports.sort_by_key(|(_, replica)| replica.get_rank());
+        let mut reports = Reports::from_iter(reports.into_iter().flatten());
+        reports.retain_workers(&leases);
         let present = client.get_timestamp().await?;
         let describe = async {
             let client = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
@@ -86,39 +84,61 @@ impl Observation {
             BTreeMap::new()
         });
         let processes = members.into_iter().filter_map(|it| Some((it.cluster?, it.kind))).collect();
-        Ok(Self {
-            processes,
-            replicas: reports.into_iter().collect(),
-            live_ids,
-            descriptions,
-            present,
-        })
+        Ok(Self { processes, reports, live_ids, descriptions, present })
     }
 
     pub fn has_process(&self, cluster: &str, kind: OwnerKind) -> bool {
         self.processes.iter().any(|process| process.1 == kind && process.0 == cluster)
     }
 
-    pub fn compute_statuses(&self, views: Vec<ViewDefinition>) -> Vec<ViewStatus> {
+    pub fn compute_statuses(&self, records: &[DefinitionRecord]) -> Vec<ViewStatus> {
+        let views = Vec::from_iter(records.iter().map(|record| {
+            let description = self.descriptions.get(&record.view.output.id);
+            record.select_definition(description.map(|it| it.revision))
+        }));
         let mut errors = self.find_failures(&views);
-        let compute_status = |definition: ViewDefinition| {
-            let id = definition.output.id;
-            if let Some(error) = errors.remove(&id) {
-                let (cause, state) = (Some(error.clone()), ViewState::Failed { error });
-                return ViewStatus { definition, state, lag: None, cause };
-            }
-            let replica = self.replicas.get(&id).cloned().unwrap_or_default();
-            let upper = self.descriptions.get(&id).map(|it| it.upper.max(definition.created_at));
-            let lag = upper.map(|upper| self.present.duration_since(upper));
-            let has_cause = replica.state != ViewState::Current || lag > Some(CURRENT_UPPER_LAG);
-            let cause = has_cause.then(|| self.explain_delay(&definition, &replica));
-            ViewStatus { definition, state: replica.state, lag, cause }
+        let compute_status = |(view, record): (&ViewDefinition, &DefinitionRecord)| {
+            let replacement = (*view != record.view).then(|| {
+                let state = match self.find_best_replica(&record.view) {
+                    Some(replica) if replica.has_failed() => replica.state.clone(),
+                    _ => ViewState::Hydrating,
+                };
+                (record.view.clone(), state)
+            });
+            let (state, lag, cause) = match errors.remove(&view.output.id) {
+                Some(error) => (ViewState::Failed { error: error.clone() }, None, Some(error)),
+                None => {
+                    let replica = self.find_best_replica(view).cloned().unwrap_or_default();
+                    let description = self.descriptions.get(&view.output.id);
+                    let upper = description.map(|it| it.upper.max(view.created_at));
+                    let lag = upper.map(|upper| self.present.duration_since(upper));
+                    let has_cause = !replica.is_current() || lag > Some(CURRENT_UPPER_LAG);
+                    let cause = has_cause.then(|| self.explain_delay(view, &replica));
+                    (replica.state, lag, cause)
+                }
+            };
+            let cause = cause.or_else(|| {
+                let description = describe_replacement(&replacement.as_ref()?.1);
+                let replica = self.find_best_replica(&record.view);
+                Some(match replica.and_then(|it| it.restart_cause.as_ref()) {
+                    Some(error) => format!("{description} again after an error: {error}"),
+                    None => description,
+                })
+            });
+            let current_replica_count =
+                self.reports.iter_replicas(view).filter(|it| it.is_current()).count();
+            let definition = view.clone();
+            ViewStatus { definition, state, lag, cause, current_replica_count, replacement }
         };
-        views.into_iter().map(compute_status).collect()
+        views.iter().copied().zip(records).map(compute_status).collect()
+    }
+
+    fn find_best_replica(&self, view: &ViewDefinition) -> Option<&Replica> {
+        self.reports.iter_replicas(view).max_by_key(|replica| replica.get_rank())
     }
 
     /// Returns the error of each failed view. Downstream of one, it names the first that has failed.
-    fn find_failures(&self, views: &[ViewDefinition]) -> BTreeMap<CollectionId, String> {
+    fn find_failures(&self, views: &[&ViewDefinition]) -> BTreeMap<CollectionId, String> {
         let mut readers = BTreeMap::<_, Vec<_>>::new();
         for view in views {
             view.inputs
@@ -127,7 +147,7 @@ impl Observation {
         }
         let mut failed =
             Vec::from_iter(views.iter().filter_map(|it| Some((it, self.find_own_error(it)?))));
-        // An input is older than its reader, so it comes first.
+        // An input is older than its reader, unless it was replaced, so it comes first.
         failed.sort_by_key(|(view, _)| (view.created_at, view.output.id));
         let mut errors = BTreeMap::new();
         for (view, error) in failed {
@@ -152,7 +172,7 @@ impl Observation {
         if let Some(input) = view.inputs.iter().find(|input| !self.live_ids.contains(&input.id)) {
             return Some(format!("{} was dropped", input.name));
         }
-        match &self.replicas.get(&view.output.id)?.state {
+        match &self.find_best_replica(view)?.state {
             ViewState::Failed { error } => Some(error.clone()),
             // A full disk refuses the record of a failure, but not the gap.
             ViewState::Current
@@ -192,5 +212,14 @@ impl Observation {
             }
             _ => "its worker is building its state from the inputs".into(),
         }
+    }
+}
+
+pub(crate) fn describe_replacement(state: &ViewState) -> String {
+    match state {
+        ViewState::Failed { error } => {
+            format!("its replacement has failed, so it keeps its definition: {error}")
+        }
+        _ => "its replacement is hydrating".into(),
     }
 }

@@ -4,13 +4,14 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use jovial_client::{Lease, LeaseOptions, OwnerKind, Result, Rows, Timestamp};
+use jovial_client::{Error, Lease, LeaseOptions, OwnerKind, Result, Rows, Timestamp};
 
 use crate::ViewDefinition;
 
 /// The meaning of a view's `plan`. No method may block.
 pub trait Workload: Send + Sync + 'static {
-    /// Fails with `invalid` unless the workload can run `plan` over `input_count` inputs.
+    /// Fails with `invalid` unless the workload can run `plan` over `input_count` inputs. The other
+    /// methods get only views that have passed it.
     fn validate_plan(&self, plan: &str, input_count: usize) -> Result<()>;
 
     /// Builds the dataflow of `view`, with empty inputs. Called on the thread that then runs it.
@@ -33,6 +34,20 @@ pub trait Workload: Send + Sync + 'static {
             thread = thread.stack_size(stack_bytes);
         }
         thread.spawn(move || futures::executor::block_on(task())).map(drop)
+    }
+}
+
+/// The workload of a process that defines views for the workers of another. It accepts any plan, so
+/// one that those workers refuse makes a failed view.
+pub struct ExternalWorkload;
+
+impl Workload for ExternalWorkload {
+    fn validate_plan(&self, _plan: &str, _input_count: usize) -> Result<()> {
+        Ok(())
+    }
+
+    fn build_dataflow(&self, _view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
+        Err(Error::invalid("an external workload has no dataflows"))
     }
 }
 

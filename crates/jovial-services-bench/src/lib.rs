@@ -6,6 +6,7 @@
 pub mod api;
 mod fleet;
 mod latency;
+pub mod replicas;
 pub mod restarts;
 pub mod transfers;
 pub mod views;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
-use jovial_services_bench::{api, restarts, transfers, views};
+use jovial_services_bench::{api, replicas, restarts, transfers, views};
 use serde::Serialize;
 
 /// Starts a temporary store with its services, runs one scenario, and prints a JSON report.
@@ -27,6 +27,8 @@ enum Scenario {
     Api(api::Options),
     /// Time the restarts of a worker, a session and the store
     Restarts(restarts::Options),
+    /// Time the stalls of a large view while workers are killed, frozen or drained, and it is replaced
+    Replicas(replicas::Options),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -44,6 +46,9 @@ async fn main() -> Result<()> {
         }
         Scenario::Restarts(options) => {
             print_report(&restarts::run_scenario(&jovial, &options).await?, &[])
+        }
+        Scenario::Replicas(options) => {
+            print_report(&replicas::run_scenario(&jovial, &options).await?, &[])
         }
         Scenario::Api(options) => print_report(&api::run_scenario(&jovial, &options).await?, &[]),
     }

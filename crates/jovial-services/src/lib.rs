@@ -33,7 +33,6 @@ impl Workload for OperatorWorkload {
     }
 
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
-        self.validate_plan(&view.plan, view.inputs.len())?;
         let budget = Arc::clone(&MEMORY_BUDGET);
         let (tenant, _) = split_collection_name(&view.output.name)?;
         let mut dataflow =

@@ -77,6 +77,11 @@ impl Caller {
         self.authorize_tenant(tenant).map(|()| Some(tenant))
     }
 
+    /// Compute clusters serve several tenants.
+    pub fn authorize_compute_clusters(&self) -> Result<()> {
+        self.get_own_tenant()?.map_or(Ok(()), |_| Err(self.deny("the compute clusters' settings")))
+    }
+
     /// Returns what the roles and the clusters of a tenant's credential start with.
     pub fn get_tenant_prefix(&self) -> Option<String> {
         self.tenant().map(|tenant| format!("tenant/{tenant}/"))

@@ -25,6 +25,7 @@ const QUERY_CALLS: &[&str] = &[
     "list_collections",
     "describe_collection",
     "list_views",
+    "list_clusters",
     "get_savepoint",
     "list_savepoints",
     "open_lease",

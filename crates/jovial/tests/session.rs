@@ -152,6 +152,7 @@ async fn leave_no_source_without_view_after_cancelled_calls() {
             cluster: "c1".into(),
             op: "count".into(),
             inputs: vec!["t/table".into()],
+            ..Default::default()
         };
         let _ = timeout(Duration::from_millis(index / 2), session.create_view(request)).await;
     }

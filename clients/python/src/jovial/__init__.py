@@ -21,6 +21,7 @@ from jovial._stream import OrderedStream, StreamPosition, StreamTransaction
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
+    Cluster,
     Collection,
     CollectionDescription,
     CommitTimestamp,
@@ -40,6 +41,7 @@ __all__ = [
     "Batch",
     "CatalogChange",
     "Client",
+    "Cluster",
     "Collection",
     "CollectionDescription",
     "CommitTimestamp",

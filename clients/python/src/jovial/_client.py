@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import dataclasses
 import functools
 import itertools
 import os
@@ -25,6 +26,7 @@ from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
+    Cluster,
     Collection,
     CollectionDescription,
     CommitTimestamp,
@@ -480,12 +482,45 @@ class Client:
         name: str,
         *,
         cluster: str,
-        op: Literal["count", "sum", "union", "join"],
+        op: Literal["count", "sum", "union", "join"] | None = None,
+        plan: str | None = None,
         inputs: Sequence[str],
     ) -> None:
-        """Has `cluster` maintain a view of `inputs` as the new source `name`."""
-        request = api.CreateViewRequest(name=name, cluster=cluster, op=op, inputs=inputs)
+        """Has `cluster` maintain a view of `inputs` as the new source `name`.
+
+        Pass `op`, or else the `plan` of a custom workload, which only its workers check.
+        """
+        request = api.CreateViewRequest(name=name, cluster=cluster, op=op, plan=plan, inputs=inputs)
         self._connection.mutate(request, api.CreateViewResponse)
+
+    def replace_view(
+        self,
+        name: str,
+        *,
+        op: Literal["count", "sum", "union", "join"] | None = None,
+        plan: str | None = None,
+        inputs: Sequence[str],
+    ) -> None:
+        """Changes the definition of a view, and waits without a timeout until that has hydrated.
+
+        Raises `InvalidError` if it cannot be computed. The view then keeps its definition.
+        """
+        request = api.ReplaceViewRequest(name=name, op=op, plan=plan, inputs=inputs)
+        while not self._connection.repeat_change(request, api.ReplaceViewResponse).is_replaced:
+            pass
+
+    def set_replica_count(self, cluster: str, replica_count: int) -> None:
+        """Has `replica_count` workers maintain each view of `cluster`."""
+        request = api.SetReplicaCountRequest(cluster=cluster, replica_count=replica_count)
+        self._connection.repeat_change(request, api.SetReplicaCountResponse)
+
+    def list_clusters(self) -> list[Cluster]:
+        """Lists the compute clusters in order of name."""
+        _, response = self._connection.query(api.ListClustersRequest(), api.ListClustersResponse)
+        return [
+            Cluster(*(getattr(cluster, field.name) for field in dataclasses.fields(Cluster)))
+            for cluster in response.clusters
+        ]
 
     def drop_view(self, name: str) -> None:
         self._connection.mutate(api.DropViewRequest(name=name), api.DropViewResponse)
@@ -496,7 +531,13 @@ class Client:
         _, response = self._connection.query(request, api.ListViewsResponse)
         return [
             View(
-                view.name, view.cluster, view.op, list(view.inputs), view.state, view.cause or None
+                view.name,
+                view.cluster,
+                view.op,
+                list(view.inputs),
+                view.state,
+                view.cause or None,
+                view.current_replica_count,
             )
             for view in response.views
         ]

@@ -172,3 +172,19 @@ class View:
     """`hydrating`, `current` or `failed`."""
     cause: str | None = field(default=None, compare=False)
     """Why it has failed, is hydrating or is behind."""
+    current_replica_count: int = field(default=0, compare=False)
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """A compute cluster."""
+
+    name: str
+    replica_count: int
+    controller_count: int
+    worker_count: int
+    view_count: int
+    hydrating_view_count: int
+    failed_view_count: int
+    under_replicated_view_count: int
+    """The current views that have fewer than `replica_count` current replicas."""

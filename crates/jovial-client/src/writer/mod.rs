@@ -1,6 +1,7 @@
 //! Write handles, which append to sources.
 
 mod advance;
+mod untimed;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 pub use self::advance::AdvanceOutcome;
+pub use self::untimed::UntimedUpdates;
 use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
 use crate::keyed_append::KeyedUpdates;
@@ -423,7 +425,10 @@ impl AppendBatch<'_> {
         }
         let readable_from = self.readable_from;
         let mut append = Append { expected_upper, new_upper, readable_from, ..Append::default() };
-        for write in self.rows.finish().await? {
+        for mut write in self.rows.finish().await? {
+            if self.rows.is_untimed {
+                write.timestamp = expected_upper;
+            }
             write.check_stage(self.handle.source.partition())?;
             append.staged_updates.extend(write.staged.map(|stage| (write.timestamp, stage.rows)));
             if !write.rows.is_empty() {

@@ -5,7 +5,6 @@
 //! resume, and holds nothing. An error about one collection does not delay the holds on the others.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::ViewDefinition;
 use crate::catalog::{ignore_not_found, select_live_ids};
+use crate::definition::DefinitionId;
 
 pub(super) const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,8 +37,8 @@ struct HeldView {
 pub(super) struct InputHolds {
     lease: Lease,
     frontiers: FrontierWatch,
-    /// By output. `None` for a view that has a dropped collection.
-    views: BTreeMap<CollectionId, Option<HeldView>>,
+    /// `None` for a definition that has a dropped collection.
+    views: BTreeMap<DefinitionId, Option<HeldView>>,
     hold: Option<ReadHold>,
     /// The timestamps that `hold` was last asked for. The store may have granted higher ones.
     requested_sinces: BTreeMap<Collection, Timestamp>,
@@ -96,15 +96,13 @@ impl InputHolds {
     }
 
     async fn track_views(&mut self, definitions: &[ViewDefinition]) -> Result<()> {
-        let outputs: BTreeSet<_> = definitions.iter().map(|view| view.output.id).collect();
-        let removed = self.views.extract_if(.., |output, _| !outputs.contains(output));
-        let removed: Vec<_> = removed.filter_map(|(_, view)| Some(view?.output)).collect();
-        if !removed.is_empty() {
-            self.frontiers.remove_collections(&removed);
-        }
+        let ids: BTreeSet<_> = definitions.iter().map(ViewDefinition::get_id).collect();
+        let removed = self.views.extract_if(.., |id, _| !ids.contains(id));
+        let removed = removed.filter_map(|(_, view)| Some(view?.output)).collect();
+        self.unwatch_outputs(removed);
 
         let client = self.lease.client();
-        let added = definitions.iter().filter(|view| !self.views.contains_key(&view.output.id));
+        let added = definitions.iter().filter(|view| !self.views.contains_key(&view.get_id()));
         let resolved = join_all(added.map(|view| async move {
             (view, ignore_not_found(view.resolve_collections(client).await))
         }));
@@ -116,12 +114,23 @@ impl InputHolds {
                 let (created_at, discovered_at) = (definition.created_at, Instant::now());
                 HeldView { output, inputs, upper: Timestamp::MIN, created_at, discovered_at }
             });
-            self.views.insert(definition.output.id, view);
+            self.views.insert(definition.get_id(), view);
         }
         if !added.is_empty() {
             self.frontiers.add_collections(&added);
         }
         Ok(())
+    }
+
+    /// Keeps watching those of `outputs` that have another definition.
+    fn unwatch_outputs(&mut self, mut outputs: Vec<Collection>) {
+        outputs.retain(|output| {
+            let mut others = self.views.range((output.id(), 0)..=(output.id(), u64::MAX));
+            others.all(|(_, view)| view.is_none())
+        });
+        if !outputs.is_empty() {
+            self.frontiers.remove_collections(&outputs);
+        }
     }
 
     /// Stops tracking the views that have a dropped input or output.
@@ -133,11 +142,11 @@ impl InputHolds {
         self.dropped_outputs = outputs.filter(|output| !live_ids.contains(output)).collect();
         for definition in definitions {
             if definition.iter_collections().any(|it| !live_ids.contains(&it.id))
-                && let Some(view) = self.views.get_mut(&definition.output.id).and_then(Option::take)
+                && let Some(view) = self.views.get_mut(&definition.get_id()).and_then(Option::take)
             {
                 let name = view.output.name();
                 tracing::warn!(view = name, "releasing a view that has a dropped collection");
-                self.frontiers.remove_collections(slice::from_ref(&view.output));
+                self.unwatch_outputs(vec![view.output]);
             }
         }
         Ok(())

@@ -15,21 +15,22 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use jovial_client::{
-    Client, CollectionId, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind, ReadTarget,
-    ReadTime, Result, Snapshot, Transaction,
+    Client, CollectionId, ErrorKind, Leadership, Lease, Member, OwnerKind, ReadTarget, ReadTime,
+    Result, Snapshot, Transaction,
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
 use crate::catalog::{ensure_table, replace_contents};
+use crate::cluster::{ClusterSettings, DEFAULT_REPLICA_COUNT};
 use crate::definition::{
-    decode_records, encode_record, get_assignments_table_spec, get_replicas_table_spec,
-    get_views_table_spec, validate_cluster_name,
+    DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
+    get_clusters_table_spec, get_replicas_table_spec, get_views_table_spec, validate_cluster_name,
 };
 use crate::metrics::{GaugeShare, METRICS};
 use crate::mirror::follow_table;
-use crate::replica::encode_worker_key;
+use crate::replica::{Reports, encode_worker_key};
 use crate::retry::{RETRY_DELAY, serve_under_leases};
 use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
 
@@ -52,6 +53,8 @@ pub async fn run_controller(
             cluster: &options.cluster,
             workload: &*workload,
             views: watch::Sender::default(),
+            replica_count: watch::Sender::default(),
+            reports: watch::Sender::default(),
             dropped_outputs: watch::Sender::default(),
             members: watch::Sender::default(),
         };
@@ -65,7 +68,11 @@ struct Controller<'a> {
     cluster: &'a str,
     workload: &'a dyn Workload,
     /// The cluster's views, or `None` until they are read.
-    views: watch::Sender<Option<Arc<[ViewDefinition]>>>,
+    views: watch::Sender<Option<Arc<[DefinitionRecord]>>>,
+    /// `None` until it is read.
+    replica_count: watch::Sender<Option<usize>>,
+    /// Empty until they are read, which only keeps the replicas that are moving.
+    reports: watch::Sender<Arc<Reports>>,
     /// The outputs of those `views` that were dropped as collections, and are not assigned.
     dropped_outputs: watch::Sender<BTreeSet<CollectionId>>,
     /// The cluster's processes that are not leaving, or `None` until they are read.
@@ -76,6 +83,8 @@ impl Controller<'_> {
     async fn run(self, shutdown: &CancellationToken) -> Result<()> {
         tokio::select! {
             Err(error) = self.follow_views() => Err(error),
+            Err(error) = self.follow_settings() => Err(error),
+            Err(error) = self.follow_reports() => Err(error),
             Err(error) = self.follow_members() => Err(error),
             Err(error) = self.maintain_holds() => Err(error),
             result = self.campaign_until(shutdown) => result,
@@ -86,9 +95,26 @@ impl Controller<'_> {
         let client = self.lease.client();
         let create = || ensure_table(client, get_views_table_spec());
         let table = retry_transient("create the table of views", create).await?;
-        follow_table(&self.lease, table.name(), |mut views: Vec<ViewDefinition>| {
-            views.retain(|view| view.cluster == self.cluster);
+        follow_table(&self.lease, table.name(), |mut views: Vec<DefinitionRecord>| {
+            views.retain(|record| record.view.cluster == self.cluster);
             self.views.send_replace(Some(views.into()));
+        })
+        .await
+    }
+
+    async fn follow_settings(&self) -> Result<Infallible> {
+        let table_name = get_clusters_table_spec().name;
+        follow_table(&self.lease, &table_name, |settings: Vec<ClusterSettings>| {
+            let own = settings.iter().find(|it| it.cluster == self.cluster);
+            let replica_count = own.map_or(DEFAULT_REPLICA_COUNT, |it| it.replica_count);
+            self.replica_count.send_replace(Some(replica_count));
+        })
+        .await
+    }
+
+    async fn follow_reports(&self) -> Result<Infallible> {
+        follow_table(&self.lease, &get_replicas_table_spec(self.cluster).name, |reports| {
+            self.reports.send_replace(Arc::new(Reports::from_iter(reports)));
         })
         .await
     }
@@ -111,7 +137,8 @@ impl Controller<'_> {
         let mut view_count = GaugeShare::new(&METRICS.cluster_views, 0);
         loop {
             let views = changes.borrow_and_update().clone().unwrap_or_default();
-            holds.reconcile(&views).await?;
+            let definitions = views.iter().flat_map(DefinitionRecord::iter_definitions).cloned();
+            holds.reconcile(&Vec::from_iter(definitions)).await?;
             if *self.dropped_outputs.borrow() != *holds.dropped_outputs() {
                 self.dropped_outputs.send_replace(holds.dropped_outputs().clone());
             }
@@ -164,16 +191,28 @@ impl Controller<'_> {
         let (mut view_changes, mut member_changes) =
             (self.views.subscribe(), self.members.subscribe());
         let mut drop_changes = self.dropped_outputs.subscribe();
+        let (mut count_changes, mut report_changes) =
+            (self.replica_count.subscribe(), self.reports.subscribe());
         loop {
+            let replica_count = *count_changes.borrow_and_update();
+            let reports = report_changes.borrow_and_update().clone();
             let dropped_outputs = drop_changes.borrow_and_update().clone();
             let views = view_changes.borrow_and_update().clone();
             let members = member_changes.borrow_and_update().clone();
-            if let (Some(views), Some(members)) = (views, members) {
+            if let (Some(views), Some(members), Some(replica_count)) =
+                (views, members, replica_count)
+            {
                 let mut views = views.to_vec();
-                views.retain(|view| !dropped_outputs.contains(&view.output.id));
+                views.retain(|record| !dropped_outputs.contains(&record.view.output.id));
                 let workers = members.iter().filter(|member| member.kind == OwnerKind::Worker);
-                let workers: Vec<_> = workers.map(|member| member.lease).collect();
-                if let Err(error) = self.write_assignments(leadership, &views, &workers).await {
+                let request = placement::Request {
+                    epoch: leadership.epoch(),
+                    views: &views,
+                    workers: &workers.map(|member| member.lease).collect(),
+                    replica_count,
+                    reports: &reports,
+                };
+                if let Err(error) = self.write_assignments(leadership, &request).await {
                     if matches!(error.kind, ErrorKind::Fenced | ErrorKind::Denied) {
                         return Err(error);
                     }
@@ -185,6 +224,8 @@ impl Controller<'_> {
             tokio::select! {
                 _ = view_changes.changed() => {}
                 _ = drop_changes.changed() => {}
+                _ = count_changes.changed() => {}
+                _ = report_changes.changed() => {}
                 _ = member_changes.changed() => {}
             }
         }
@@ -228,19 +269,13 @@ impl Controller<'_> {
     async fn write_assignments(
         &self,
         leadership: &Leadership,
-        views: &[ViewDefinition],
-        workers: &[LeaseId],
+        request: &placement::Request<'_>,
     ) -> Result<()> {
         let spec = get_assignments_table_spec(self.cluster);
         let table = ensure_table(self.lease.client(), spec).await?;
         let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-            let request = placement::Request {
-                epoch: leadership.epoch(),
-                views,
-                workers,
-                current: &decode_records(snapshot.rows(0)),
-            };
-            let assignments = request.assign_views(|view| self.workload.estimate_load(view));
+            let current = decode_records(snapshot.rows(0));
+            let assignments = request.assign_views(&current, |view| self.estimate_load(view));
             let rows = assignments.iter().map(|assignment| {
                 (assignment.view.output.name.as_bytes(), encode_record(assignment))
             });
@@ -249,8 +284,14 @@ impl Controller<'_> {
         let targets = [ReadTarget::all(&table)];
         let (_, changed_row_count) = leadership.read_then_write(&targets, plan).await?;
         if changed_row_count > 0 {
-            tracing::info!(changed_row_count, worker_count = workers.len(), "assigned views");
+            let worker_count = request.workers.len();
+            tracing::info!(changed_row_count, worker_count, "assigned views");
         }
         Ok(())
+    }
+
+    fn estimate_load(&self, view: &ViewDefinition) -> u32 {
+        let validation = self.workload.validate_plan(&view.plan, view.inputs.len());
+        validation.map_or(1, |()| self.workload.estimate_load(view))
     }
 }

@@ -27,7 +27,11 @@ impl DataflowThread {
         let (build_sender, build_result) = oneshot::channel();
         let builder = Arc::clone(&workload);
         let run = move || async move {
-            let mut dataflow = match catch_panic(|| builder.build_dataflow(&view)) {
+            let build_dataflow = || {
+                builder.validate_plan(&view.plan, view.inputs.len())?;
+                builder.build_dataflow(&view)
+            };
+            let mut dataflow = match catch_panic(build_dataflow) {
                 Ok(dataflow) => dataflow,
                 Err(error) => return drop(build_sender.send(Err(error))),
             };

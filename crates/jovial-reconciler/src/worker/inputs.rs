@@ -18,7 +18,7 @@ pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// A view of a busy input waits between batches for this multiple of the time that an append takes,
 /// so views ask less of a store that is slower.
 const BATCH_INTERVAL_PER_APPEND_LATENCY: u32 = 4;
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Below the default retention, so the hold costs little and does not delay compaction.
 const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(3);
@@ -132,7 +132,7 @@ impl ViewInputs {
     }
 
     /// Going on to the present also serves the reads that have arrived since.
-    fn request_progress(&mut self, awaited: Timestamp) {
+    pub fn request_progress(&mut self, awaited: Timestamp) {
         self.awaited_timestamp = self.awaited_timestamp.max(Some(awaited));
         if self.complete_upper.is_none_or(|upper| upper <= awaited) {
             self.listen.request_progress(awaited.max(self.client.estimate_timestamp()));

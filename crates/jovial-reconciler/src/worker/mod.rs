@@ -1,34 +1,41 @@
 //! The worker: follows its cluster's assignments and runs one task for each of its views.
 //!
-//! It does not depend on a live controller. A view that is assigned to another worker keeps running
-//! here until that worker has built its state and supersedes the write handle, so a move has no
-//! pause for the rebuild.
+//! It does not depend on a live controller. It reports the state of each replica, and the controller
+//! takes one away only once its successor is current, so a move has no pause for the rebuild.
 
+mod computation;
 mod dataflow_thread;
+mod difference;
 mod inputs;
 mod output;
+mod peers;
 mod reporter;
 mod retraction_slots;
 mod split_points;
+mod takeover;
 mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use jovial_client::{Client, CollectionId, Epoch, Lease, OwnerKind, Result};
+use jovial_client::{Client, Epoch, Lease, LeaseState, Membership, OwnerKind, Result};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use self::reporter::Reporter;
 use self::retraction_slots::RetractionSlots;
-use crate::definition::{get_assignments_table_spec, validate_cluster_name};
+use crate::definition::{DefinitionId, get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
 use crate::retry::serve_under_leases;
 use crate::{Assignment, ProcessOptions, Workload};
 
-/// Runs a worker of `options.cluster` until `shutdown`, and then deregisters it, so that its views
-/// are reassigned at once.
+/// A worker that cannot list its cluster's processes within this time leaves without draining.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs a worker of `options.cluster` until `shutdown`. It then *drains*: it goes on until other
+/// workers have rebuilt its views, unless the cluster has no other worker or no controller.
 ///
 /// It outlasts store outages, and registers again if it loses its lease. It fails only on an error
 /// that no retry can resolve, such as `denied`.
@@ -44,16 +51,47 @@ pub async fn run_worker(
     let serve = |lease: Lease| async move {
         let mut highest_epoch = Epoch::default();
         let mut tasks = ViewTasks::default();
-        let reporter = tasks.reporter.clone();
+        let (reporter, task_count) = (tasks.reporter.clone(), watch::Sender::new(0));
         let follow = follow_table(&lease, table_name, |mut assignments| {
             refuse_old_epochs(&mut assignments, &mut highest_epoch);
             tasks.apply_assignments(assignments, &lease, workload);
+            task_count.send_replace(tasks.tasks.len());
         });
-        let run =
-            async { tokio::try_join!(follow, reporter.write_changes(&lease, &options.cluster)) };
-        shutdown.run_until_cancelled(run).await.transpose().map(|_| ())
+        let drain = async {
+            shutdown.cancelled().await;
+            let mut task_count = task_count.subscribe();
+            tracing::info!(view_count = *task_count.borrow(), "draining");
+            reporter.report_draining();
+            tokio::select! {
+                biased;
+                _ = task_count.wait_for(|count| *count == 0) => {}
+                _ = lease.wait_for_state_change(LeaseState::Active) => {}
+                () = wait_for_no_successor(&lease, &options.cluster) => {}
+            }
+        };
+        tokio::select! {
+            Err(error) = follow => Err(error),
+            Err(error) = reporter.write_changes(&lease, &options.cluster) => Err(error),
+            () = drain => Ok(()),
+        }
     };
     serve_under_leases(client, options.to_lease_options(OwnerKind::Worker), shutdown, serve).await
+}
+
+/// Returns once `cluster` has no controller, or no other worker than that of `lease`.
+async fn wait_for_no_successor(lease: &Lease, cluster: &str) {
+    let can_have_successor = |membership: &Membership| {
+        [OwnerKind::Controller, OwnerKind::Worker].into_iter().all(|kind| {
+            let mut members = membership.members.iter();
+            members.any(|it| it.kind == kind && !it.is_leaving && it.lease != lease.id())
+        })
+    };
+    let mut watch = lease.client().watch_membership(Some(cluster));
+    let first = tokio::time::timeout(MEMBERSHIP_TIMEOUT, watch.next_membership()).await;
+    let mut membership = first.ok().and_then(Result::ok);
+    while membership.as_ref().is_some_and(can_have_successor) {
+        membership = watch.next_membership().await.ok();
+    }
 }
 
 /// The store already fences an old controller's writes. This also refuses a command that reaches
@@ -69,8 +107,8 @@ fn refuse_old_epochs(assignments: &mut Vec<Assignment>, highest_epoch: &mut Epoc
 
 #[derive(Default)]
 struct ViewTasks {
-    /// The task of each view that is or was assigned to this worker, by output.
-    tasks: BTreeMap<CollectionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>,
+    /// The task of each definition that is assigned to this worker.
+    tasks: BTreeMap<DefinitionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>,
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
     retraction_slots: RetractionSlots,
@@ -86,19 +124,19 @@ impl ViewTasks {
     ) {
         self.reporter.request_comparison();
         let mut previous = std::mem::take(&mut self.tasks);
-        for assignment in assignments {
-            let output = assignment.view.output.id;
-            if let Some((sender, task)) = previous.remove(&output) {
+        for assignment in assignments.into_iter().filter(|it| it.worker == lease.id()) {
+            let id = assignment.view.get_id();
+            if let Some((sender, task)) = previous.remove(&id) {
                 sender.send_replace(assignment);
-                self.tasks.insert(output, (sender, task));
-            } else if assignment.worker == lease.id() {
+                self.tasks.insert(id, (sender, task));
+            } else {
                 let (sender, receiver) = watch::channel(assignment);
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
                 let slots = self.retraction_slots.clone();
-                let reporter = self.reporter.add_view(output);
+                let reporter = self.reporter.add_view(id);
                 let task =
                     view::maintain_view(lease.clone(), workload, receiver, token, slots, reporter);
-                self.tasks.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
+                self.tasks.insert(id, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
             }
         }
     }
@@ -117,6 +155,8 @@ mod tests {
             epoch: Epoch(epoch),
             worker: LeaseId(1),
             view: create_definition(1, &[0]),
+            succession: crate::Succession::None,
+            is_outgoing: false,
         };
         let mut highest_epoch = Epoch::default();
         let mut assignments = vec![create_assignment(1), create_assignment(2)];

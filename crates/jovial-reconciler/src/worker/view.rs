@@ -1,4 +1,4 @@
-//! The task that maintains one view.
+//! The task that maintains one replica of a view.
 //!
 //! It *resumes* if it can: it rebuilds the dataflow from the inputs at the output's `upper - 1`,
 //! and appends what follows, so every timestamp stays readable. If the inputs are compacted there,
@@ -11,28 +11,31 @@
 //! has offsets, or an upstream view in that state, it has *failed* and the task *refuses reads*: it
 //! extends a gap to the present, and tries to recompute with a backoff. A gap is permanent, so no
 //! transient error leaves one. Nor does a panic that does not recur, or a limit of this worker while
-//! the previous one still maintains the view.
+//! another replica has not failed.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_client::{Client, Error, ErrorKind, Lease, Result, Timestamp};
+use jovial_client::{Client, Error, ErrorKind, HoldMode, Lease, Result, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tracing::Instrument;
 
+use super::computation::Computation;
 use super::dataflow_thread::{DataflowThread, is_panic};
-use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
-use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
+use super::inputs::{MAX_BATCH_INTERVAL, PROGRESS_INTERVAL, ViewInputs, find_gap_end};
+use super::output::{ViewOutput, has_contents};
+use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
 use super::retraction_slots::RetractionSlots;
 use super::split_points::SplitPoints;
+use super::takeover::Takeover;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
-use crate::{Assignment, ViewDefinition, Workload, retry_transient};
+use crate::{Assignment, Succession, ViewDefinition, Workload};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -45,6 +48,8 @@ struct ViewTask {
     assignment: watch::Receiver<Assignment>,
     /// The output's upper when the latest run started.
     initial_upper: Option<Timestamp>,
+    /// The output's revision at that time, or the definition's once the run has appended.
+    initial_revision: Option<u64>,
     /// The view is recomputed, and not resumed, if its output has this upper.
     unresumable_upper: Option<Timestamp>,
     /// Whether the latest run started at the latest timestamp, and has appended nothing yet.
@@ -60,7 +65,7 @@ struct ViewTask {
     panicked_at: Option<Timestamp>,
 }
 
-/// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
+/// Maintains the replica of `assignment` until the task is aborted.
 pub(super) async fn maintain_view(
     lease: Lease,
     workload: Arc<dyn Workload>,
@@ -75,6 +80,7 @@ pub(super) async fn maintain_view(
         workload,
         assignment,
         initial_upper: None,
+        initial_revision: None,
         unresumable_upper: None,
         is_recomputing: false,
         split_points: SplitPoints::default(),
@@ -84,13 +90,13 @@ pub(super) async fn maintain_view(
         reporter,
         panicked_at: None,
     };
-    task.restart_while_assigned().instrument(span).await;
+    task.restart_after_errors().instrument(span).await;
 }
 
 impl ViewTask {
-    async fn restart_while_assigned(mut self) {
+    async fn restart_after_errors(mut self) {
         let mut delay = MIN_RESTART_DELAY;
-        while self.wait_for_assignment().await {
+        loop {
             let started_at = Instant::now();
             let (client, view) =
                 (self.lease.client().clone(), self.assignment.borrow().view.clone());
@@ -124,12 +130,15 @@ impl ViewTask {
                 self.reporter.report_restart(&error);
             }
             self.split_points.end_batch();
+            if is_uncomputable && self.is_pending_successor() {
+                // A retry could fence the predecessor again.
+                let _ = self.assignment.wait_for(|it| it.succession != Succession::Successor).await;
+            }
             if started_at.elapsed() > MAX_RESTART_DELAY && !self.is_recomputing {
                 delay = MIN_RESTART_DELAY;
             }
             let restart_at = Instant::now() + delay;
-            if is_uncomputable
-                && let Err(error) = self.refuse_reads_until(restart_at, error.kind).await
+            if is_uncomputable && let Err(error) = self.refuse_reads_until(&view, restart_at).await
             {
                 tracing::warn!(%error, "cannot mark the view as not computed");
             }
@@ -138,30 +147,25 @@ impl ViewTask {
         }
     }
 
-    /// Returns `false` if the view has no assignment any more.
-    async fn wait_for_assignment(&mut self) -> bool {
-        let (worker, assignment) = (self.lease.id(), self.assignment.borrow().clone());
-        if assignment.worker != worker {
-            self.reporter.remove_state();
-            let release = || release_writer(&self.lease, assignment.view.output.id);
-            if let Err(error) = retry_transient("release the write handle", release).await {
-                tracing::warn!(%error, "cannot release the write handle");
-            }
-        }
-        self.assignment.wait_for(|assignment| assignment.worker == worker).await.is_ok()
+    /// Returns whether the definition is a replacement that has yet to take effect.
+    fn is_pending_successor(&self) -> bool {
+        let assignment = self.assignment.borrow();
+        assignment.succession == Succession::Successor
+            && self.initial_revision != Some(assignment.view.revision)
     }
 
-    async fn refuse_reads_until(&self, deadline: Instant, cause: ErrorKind) -> Result<()> {
-        let (client, view) = (self.lease.client(), self.assignment.borrow().view.clone());
+    /// Returns at once if another replica has precedence.
+    async fn refuse_reads_until(&self, view: &ViewDefinition, deadline: Instant) -> Result<()> {
+        let client = self.lease.client();
         let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
-        if cause == ErrorKind::Invalid
-            && is_maintained_by_other_worker(&self.lease, &view.cluster, &source).await?
-        {
-            tracing::info!("leaving the view to its previous worker");
+        let description = client.describe_collection(&source).await?;
+        if !may_open_writer(&self.lease, view, &description, Purpose::RefuseReads).await? {
+            tracing::info!("leaving the view to another replica");
             return Ok(());
         }
-        let mut output =
-            ViewOutput::open(&self.lease, &view.cluster, &source, &self.retraction_slots).await?;
+        let generation = description.writer.map_or(0, |(generation, _)| generation);
+        let writer = self.lease.open_writer_if(&source, generation).await?;
+        let mut output = ViewOutput::new(&self.lease, writer, &self.retraction_slots);
         loop {
             let present = client.get_timestamp().await?;
             output.skip_through(present).await?;
@@ -183,11 +187,21 @@ impl ViewTask {
         let mut resumption_token = self.resumption_token.take();
         let _running = GaugeShare::new(&METRICS.running_views, 1);
         let client = self.lease.client();
-        let (source, collections) = view.resolve_collections(client).await?;
-        check_inputs(client, &collections).await?;
+        let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
         let description = client.describe_collection(&source).await?;
         let initial_upper = description.upper;
-        self.initial_upper = Some(initial_upper);
+        (self.initial_upper, self.initial_revision) =
+            (Some(initial_upper), Some(description.revision));
+        let mut output_hold = None;
+        if description.revision != view.revision {
+            // This fails if the definition has been replaced.
+            may_open_writer(&self.lease, view, &description, Purpose::Continue).await?;
+            // The difference from the other definition starts at the snapshot's timestamp.
+            let sinces = [(source.clone(), initial_upper.previous())];
+            output_hold = Some(self.lease.acquire_holds(&sinces, HoldMode::Skippable).await?);
+        }
+        let (_, collections) = view.resolve_collections(client).await?;
+        check_inputs(client, &collections).await?;
         // A gap that ends above the upper is an interval that a recovery or a restore has lost.
         let gap_ends = description.gaps.iter().map(|(_, end)| *end);
         let first_timestamp =
@@ -205,47 +219,38 @@ impl ViewTask {
             let message = "the view has a gap, and views without one get the worker's memory first";
             return Err(Error::new(ErrorKind::Compacted, message));
         }
-        let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
+        let dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
         let timestamp = (!self.is_recomputing).then_some(first_timestamp);
-        let mut inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
-        let snapshot_timestamp = inputs.snapshot_timestamp();
-        let (updates, mut upper) = loop {
-            let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
-            if upper > snapshot_timestamp {
-                break (updates, upper);
-            }
-        };
+        let inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
+        let mut computation = Computation::hydrate(dataflow, inputs).await?;
         drop(resumption_token);
 
-        let mut output =
-            ViewOutput::open(&self.lease, &view.cluster, &source, &self.retraction_slots).await?;
-        let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
-        if output.upper() <= snapshot_timestamp {
-            tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
-            output.replace_contents(snapshot_timestamp, &updates[..contents]).await?;
-        } else if has_contents(&client.describe_collection(&source).await?) {
-            // An earlier release may have computed other rows. A worker that has advanced the upper
-            // meanwhile has made this check itself.
-            if output.upper() == snapshot_timestamp.next()
-                && !retry_transient("compare the output", || {
-                    output.matches_contents(&updates[..contents])
-                })
-                .await?
-            {
-                let message = format!(
-                    "the stored rows differ from the computed ones: timestamp={snapshot_timestamp}"
-                );
-                return Err(Error::new(ErrorKind::Compacted, message));
-            }
-            tracing::info!(upper = %output.upper(), "resumed");
-        } else {
-            let message = format!("another worker skipped timestamps: upper={}", output.upper());
-            return Err(Error::new(ErrorKind::Conflict, message));
-        }
-        output.append_updates(updates, upper).await?;
+        let takeover = Takeover {
+            lease: &self.lease,
+            view,
+            source: &source,
+            history_version: description.history_version,
+            retraction_slots: &self.retraction_slots,
+            reporter: &self.reporter,
+        };
+        let mut output = takeover.open_output(&mut computation).await?;
+        drop(output_hold);
+        self.initial_revision = Some(view.revision);
+        let Computation { mut dataflow, mut inputs, updates, mut upper } = computation;
+        // An append shows how far the other replicas are, unless they were known to be further.
+        let mut known_upper = output.upper();
+        output.append_updates(updates.into(), upper).await?;
         self.is_recomputing = false;
-        self.reporter.report_current();
+        let mut is_current = false;
         loop {
+            if !is_current {
+                is_current = upper >= known_upper && upper + MAX_BATCH_INTERVAL >= output.upper();
+                known_upper = output.upper();
+                match is_current {
+                    true => self.reporter.report_current(),
+                    false => self.reporter.report_needs_writer(false),
+                }
+            }
             self.panicked_at.take_if(|timestamp| *timestamp < upper);
             for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
                 self.split_points.begin_batch(upper, &batch);

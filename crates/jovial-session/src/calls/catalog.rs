@@ -1,17 +1,15 @@
-//! The calls on collections and views.
+//! The calls on collections.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use jovial_api as api;
 use jovial_client::limits::MAX_METADATA_BYTES;
-use jovial_client::{CollectionKind, CollectionSpec, Error, Result, split_collection_name};
-use jovial_reconciler::{ViewSpec, ViewStatus};
+use jovial_client::{CollectionKind, CollectionSpec, Error, Result};
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
 use crate::limits::{MAX_CHANGED_COLLECTIONS, SMALL_RESPONSE_BYTES};
-use crate::session::{Session, translate_fenced};
+use crate::session::Session;
 
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
@@ -113,87 +111,6 @@ impl Session {
         Ok(api::SetMetadataResponse {
             metadata_version: set.await.map_err(|it| lease.translate_error(it))?,
         })
-    }
-
-    pub async fn create_view(
-        &self,
-        caller: &Caller,
-        request: api::CreateViewRequest,
-    ) -> Result<api::CreateViewResponse> {
-        caller.authorize_collection(&request.name)?;
-        caller.authorize_collections(&request.inputs)?;
-        let permit = self.take_name_memory(caller, &request.inputs)?;
-        let api::CreateViewRequest { name, cluster, op, inputs } = request;
-        let specs = [ViewSpec { name, cluster, plan: op, inputs }];
-        let (lease, workload) = (self.get_lease().await?, self.options.workload.clone());
-        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
-        let create = async move {
-            let _slot = slot;
-            jovial_reconciler::create_views(&lease, &*workload, &specs).await
-        };
-        self.run_to_completion(caller, permit, create).await.map_err(translate_fenced)?;
-        Ok(api::CreateViewResponse {})
-    }
-
-    pub async fn drop_view(
-        &self,
-        caller: &Caller,
-        request: api::DropViewRequest,
-    ) -> Result<api::DropViewResponse> {
-        caller.authorize_collection(&request.name)?;
-        let lease = self.get_lease().await?;
-        let permit = self.take_name_memory(caller, std::slice::from_ref(&request.name))?;
-        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
-        let remove = async move {
-            let _slot = slot;
-            jovial_reconciler::drop_view(&lease, &request.name).await
-        };
-        self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
-        Ok(api::DropViewResponse {})
-    }
-
-    pub async fn list_views(
-        &self,
-        caller: &Caller,
-        request: api::ListViewsRequest,
-    ) -> Result<api::ListViewsResponse> {
-        let tenant = caller.authorize_listing(&request.tenant)?;
-        let _permit = self.listings.take_units(caller, 1)?;
-        let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
-        self.connection_backlog.check_capacity(caller)?;
-        let mut views = jovial_reconciler::list_view_statuses(&self.client).await?;
-        hide_foreign_causes(caller, &mut views);
-        views.retain(|view| {
-            let name = split_collection_name(&view.definition.output.name);
-            name.is_ok_and(|(owner, _)| tenant.is_none_or(|tenant| owner == tenant))
-        });
-        let views =
-            views.into_iter().map(|ViewStatus { definition: view, state, cause, .. }| api::View {
-                state: state.to_string(),
-                cause,
-                name: view.output.name,
-                cluster: view.cluster,
-                op: view.plan,
-                inputs: view.inputs.into_iter().map(|input| input.name).collect(),
-            });
-        Ok(api::ListViewsResponse { views: views.collect() })
-    }
-}
-
-/// A cause can quote the name or the error of any collection upstream.
-fn hide_foreign_causes(caller: &Caller, views: &mut [ViewStatus]) {
-    let mut views = Vec::from_iter(views);
-    // An input is older than its reader, so it comes first.
-    views.sort_by_key(|view| (view.definition.created_at, view.definition.output.id));
-    let mut hidden_ids = HashSet::new();
-    for view in views {
-        let mut inputs = view.definition.inputs.iter();
-        if inputs
-            .any(|it| hidden_ids.contains(&it.id) || caller.authorize_collection(&it.name).is_err())
-        {
-            hidden_ids.insert(view.definition.output.id);
-            view.cause = None;
-        }
     }
 }
 

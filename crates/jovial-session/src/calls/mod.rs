@@ -14,6 +14,7 @@ mod savepoint;
 mod split;
 mod stream;
 mod transaction;
+mod view;
 
 use bytes::Bytes;
 use jovial_api as api;

@@ -50,8 +50,11 @@ macro_rules! for_unary_calls {
             describe_collection(DescribeCollectionRequest) -> DescribeCollectionResponse;
             set_metadata(SetMetadataRequest) -> SetMetadataResponse;
             create_view(CreateViewRequest) -> CreateViewResponse;
+            replace_view(ReplaceViewRequest) -> ReplaceViewResponse;
             drop_view(DropViewRequest) -> DropViewResponse;
             list_views(ListViewsRequest) -> ListViewsResponse;
+            set_replica_count(SetReplicaCountRequest) -> SetReplicaCountResponse;
+            list_clusters(ListClustersRequest) -> ListClustersResponse;
         }
     };
 }

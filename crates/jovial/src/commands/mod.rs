@@ -8,6 +8,7 @@ mod node;
 mod services;
 mod store;
 mod upgrade;
+mod view;
 
 use clap::Subcommand;
 

@@ -1,23 +1,21 @@
-//! Commands of the services: `controller`, `worker`, `session` and `view`.
+//! Commands of the services: `controller`, `worker`, `session`, `view` and `cluster`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Args, Subcommand};
-use jovial_client::{Client, Error, ErrorKind, Lease, LeaseOptions, OwnerKind};
+use jovial_client::{Client, Error};
 use jovial_console::{Registry, start_service_monitoring};
 use jovial_services::metrics::{
     get_unready_reason, register_controller_metrics, register_worker_metrics,
 };
 use jovial_services::{
-    CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, ViewSpec, create_views,
-    drop_view, list_view_statuses, register_session_metrics, retry_transient, run_controller,
-    run_session, run_worker,
+    CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, register_session_metrics,
+    retry_transient, run_controller, run_session, run_worker,
 };
-use serde_json::json;
 
+use super::view::{ClusterCommand, ViewCommand};
 use crate::options::GlobalOptions;
-use crate::output::escape_control_characters;
 use crate::runtime;
 
 /// Enough for one connection's bulk transfer not to delay the other callers.
@@ -43,9 +41,12 @@ pub enum Command {
     },
     /// Run a front end that serves gRPC and HTTP
     Session(SessionArguments),
-    /// Create, list or drop views
+    /// Create, replace, list or drop views
     #[command(subcommand)]
     View(ViewCommand),
+    /// List compute clusters, or set their replicas
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
 }
 
 #[derive(Debug, Args)]
@@ -95,35 +96,6 @@ pub struct SessionArguments {
     monitoring: MonitoringArguments,
 }
 
-#[derive(Debug, Subcommand)]
-pub enum ViewCommand {
-    /// Have a cluster maintain a view as the new source NAME
-    Create {
-        /// TENANT/NAME
-        name: String,
-        /// The compute cluster
-        #[arg(long, value_name = "NAME")]
-        cluster: String,
-        /// The operator: count, sum, union or join
-        #[arg(long)]
-        op: String,
-        /// Tables, sources or other views
-        #[arg(long, value_name = "NAME", num_args = 1.., required = true)]
-        input: Vec<String>,
-    },
-    /// List the views
-    List {
-        /// Only those of this compute cluster
-        #[arg(long, value_name = "NAME")]
-        cluster: Option<String>,
-    },
-    /// Drop views and their sources, in the order given
-    Drop {
-        #[arg(value_name = "NAME", required = true)]
-        names: Vec<String>,
-    },
-}
-
 impl Command {
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
         let workload = Arc::new(jovial_services::OperatorWorkload);
@@ -162,6 +134,7 @@ impl Command {
                 runtime.block_on(arguments.run(options))
             }
             Self::View(command) => runtime::block_on(command.run(options)),
+            Self::Cluster(command) => runtime::block_on(command.run(options)),
         }
     }
 }
@@ -213,90 +186,4 @@ impl SessionArguments {
         })
         .await
     }
-}
-
-impl ViewCommand {
-    async fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
-        let client = Client::connect(options.client_config()?).await?;
-        let print_result = |verb: &str, name: &str| {
-            let text = format!("{verb} {}", escape_control_characters(name));
-            options.output().print(&json!({"name": name}), text)
-        };
-        match self {
-            Self::Create { name, cluster, op, input } => {
-                let specs = [ViewSpec { name, cluster, plan: op, inputs: input }];
-                run_under_lease(&client, async |lease| {
-                    create_views(lease, &OperatorWorkload, &specs).await?;
-                    warn_unless_controlled(&client, &specs[0].cluster).await;
-                    Ok(print_result("created", &specs[0].name)?)
-                })
-                .await
-            }
-            Self::List { cluster } => print_views(&client, cluster, options).await,
-            Self::Drop { names } => {
-                run_under_lease(&client, async |lease| {
-                    for (index, name) in names.iter().enumerate() {
-                        drop_view(lease, name).await.map_err(|error| match index {
-                            0 => error,
-                            _ => Error::new(
-                                ErrorKind::Indeterminate,
-                                format!("only the views before {name} were dropped: {error}"),
-                            ),
-                        })?;
-                        print_result("dropped", name)?;
-                    }
-                    Ok(())
-                })
-                .await
-            }
-        }
-    }
-}
-
-/// A view may be created before its cluster starts, but a mistyped name looks the same.
-async fn warn_unless_controlled(client: &Client, cluster: &str) {
-    let Ok(leases) = client.list_leases(&[]).await else { return };
-    let mut owners = leases.iter().map(|lease| &lease.owner);
-    if !owners.any(|it| it.kind == OwnerKind::Controller && it.cluster.as_deref() == Some(cluster))
-    {
-        tracing::warn!(cluster, "the cluster has no controller, so the view waits for one");
-    }
-}
-
-async fn run_under_lease(
-    client: &Client,
-    run: impl AsyncFnOnce(&Lease) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "jovial view")).await?;
-    let result = run(&lease).await;
-    // A lease that is not closed expires by itself.
-    let _ = lease.close().await;
-    result
-}
-
-async fn print_views(
-    client: &Client,
-    cluster: Option<String>,
-    options: &GlobalOptions,
-) -> anyhow::Result<()> {
-    #[derive(serde::Serialize)]
-    struct Record {
-        #[serde(flatten)]
-        report: jovial_client::diagnosis::ViewReport,
-        op: String,
-        inputs: Vec<String>,
-    }
-    let mut views = list_view_statuses(client).await?;
-    views.retain(|view| cluster.as_ref().is_none_or(|cluster| view.definition.cluster == *cluster));
-    let records = views.into_iter().map(|view| Record {
-        report: view.to_report(),
-        op: view.definition.plan,
-        inputs: view.definition.inputs.into_iter().map(|input| input.name).collect(),
-    });
-    let header = ["NAME", "CLUSTER", "OP", "INPUTS", "STATE", "CAUSE"];
-    Ok(options.output().print_table(&records.collect::<Vec<_>>(), header, |view| {
-        let report = view.report.clone();
-        let (inputs, cause) = (view.inputs.join(" "), report.cause.unwrap_or_default());
-        [report.name, report.cluster, view.op.clone(), inputs, report.state, cause]
-    })?)
 }

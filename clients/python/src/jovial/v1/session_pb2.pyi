@@ -644,20 +644,40 @@ class SetMetadataResponse(_message.Message):
     def __init__(self, metadata_version: _Optional[int] = ...) -> None: ...
 
 class CreateViewRequest(_message.Message):
-    __slots__ = ("name", "cluster", "op", "inputs")
+    __slots__ = ("name", "cluster", "op", "inputs", "plan")
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     INPUTS_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
     name: str
     cluster: str
     op: str
     inputs: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ...) -> None: ...
+    plan: str
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ...) -> None: ...
 
 class CreateViewResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class ReplaceViewRequest(_message.Message):
+    __slots__ = ("name", "op", "inputs", "plan")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
+    INPUTS_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    op: str
+    inputs: _containers.RepeatedScalarFieldContainer[str]
+    plan: str
+    def __init__(self, name: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ...) -> None: ...
+
+class ReplaceViewResponse(_message.Message):
+    __slots__ = ("is_replaced",)
+    IS_REPLACED_FIELD_NUMBER: _ClassVar[int]
+    is_replaced: bool
+    def __init__(self, is_replaced: _Optional[bool] = ...) -> None: ...
 
 class DropViewRequest(_message.Message):
     __slots__ = ("name",)
@@ -676,23 +696,67 @@ class ListViewsRequest(_message.Message):
     def __init__(self, tenant: _Optional[str] = ...) -> None: ...
 
 class View(_message.Message):
-    __slots__ = ("name", "cluster", "op", "inputs", "state", "cause")
+    __slots__ = ("name", "cluster", "op", "inputs", "state", "cause", "current_replica_count")
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     INPUTS_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
+    CURRENT_REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
     name: str
     cluster: str
     op: str
     inputs: _containers.RepeatedScalarFieldContainer[str]
     state: str
     cause: str
-    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., state: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
+    current_replica_count: int
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., state: _Optional[str] = ..., cause: _Optional[str] = ..., current_replica_count: _Optional[int] = ...) -> None: ...
 
 class ListViewsResponse(_message.Message):
     __slots__ = ("views",)
     VIEWS_FIELD_NUMBER: _ClassVar[int]
     views: _containers.RepeatedCompositeFieldContainer[View]
     def __init__(self, views: _Optional[_Iterable[_Union[View, _Mapping]]] = ...) -> None: ...
+
+class SetReplicaCountRequest(_message.Message):
+    __slots__ = ("cluster", "replica_count")
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    replica_count: int
+    def __init__(self, cluster: _Optional[str] = ..., replica_count: _Optional[int] = ...) -> None: ...
+
+class SetReplicaCountResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListClustersRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Cluster(_message.Message):
+    __slots__ = ("name", "replica_count", "controller_count", "worker_count", "view_count", "hydrating_view_count", "failed_view_count", "under_replicated_view_count")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CONTROLLER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    WORKER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    VIEW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    HYDRATING_VIEW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    FAILED_VIEW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNDER_REPLICATED_VIEW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    replica_count: int
+    controller_count: int
+    worker_count: int
+    view_count: int
+    hydrating_view_count: int
+    failed_view_count: int
+    under_replicated_view_count: int
+    def __init__(self, name: _Optional[str] = ..., replica_count: _Optional[int] = ..., controller_count: _Optional[int] = ..., worker_count: _Optional[int] = ..., view_count: _Optional[int] = ..., hydrating_view_count: _Optional[int] = ..., failed_view_count: _Optional[int] = ..., under_replicated_view_count: _Optional[int] = ...) -> None: ...
+
+class ListClustersResponse(_message.Message):
+    __slots__ = ("clusters",)
+    CLUSTERS_FIELD_NUMBER: _ClassVar[int]
+    clusters: _containers.RepeatedCompositeFieldContainer[Cluster]
+    def __init__(self, clusters: _Optional[_Iterable[_Union[Cluster, _Mapping]]] = ...) -> None: ...

@@ -1,5 +1,8 @@
 //! Views through the failures of workers, controllers and whole clusters.
 
+mod replacement;
+mod replicas;
+
 use std::path::Path;
 use std::time::Duration;
 

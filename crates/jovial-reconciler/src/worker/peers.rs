@@ -1,0 +1,77 @@
+//! Which of a view's replicas may open its exclusive write handle, which fences the others.
+//!
+//! Each replica decides from the assignments and the reports, so none waits for the controller. No
+//! answer of the view depends on the decision. It keeps one worker's failure from leaving a gap in a
+//! view that another can compute, and two large appends from fencing each other in turn.
+
+use std::cmp::Reverse;
+
+use jovial_client::{CollectionDescription, Error, ErrorKind, Lease, LeaseId, Result};
+
+use crate::replica::{Reports, read_reports};
+use crate::{Assignment, Succession, ViewDefinition, list_assignments};
+
+/// What a replica needs the handle for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// It can compute the output's next timestamp.
+    Continue,
+    /// It can compute only a later timestamp, and leaves a gap before that.
+    Recompute,
+    /// It has failed, and extends a gap to the present.
+    RefuseReads,
+}
+
+/// Returns whether the replica of `view` under `lease` may supersede the writer of `output`. Fails
+/// with `fenced` if it is not assigned or its definition has been replaced.
+///
+/// A worker that is paused cannot supersede its successor if it describes `output`, then calls this,
+/// and then opens by compare-and-set. If the successor opened before the first step, the second
+/// sees the new assignment; otherwise the third fails.
+pub(super) async fn may_open_writer(
+    lease: &Lease,
+    view: &ViewDefinition,
+    output: &CollectionDescription,
+    purpose: Purpose,
+) -> Result<bool> {
+    let client = lease.client();
+    let mut peers = list_assignments(client, &view.cluster).await?;
+    peers.retain(|it| {
+        it.view.output.id == view.output.id
+            && (it.succession != Succession::Predecessor || it.view.revision == output.revision)
+    });
+    let is_own = |it: &mut Assignment| it.worker == lease.id() && it.view.revision == view.revision;
+    let Some(own) = peers.extract_if(.., is_own).next() else {
+        let message = "the view is assigned to another worker, or has another definition";
+        return Err(Error::new(ErrorKind::Fenced, message));
+    };
+    let is_pending = own.succession == Succession::Successor && view.revision != output.revision;
+    if is_pending && purpose == Purpose::RefuseReads {
+        return Ok(false);
+    } else if peers.is_empty() {
+        return Ok(true);
+    }
+
+    let mut membership = client.watch_membership(Some(&view.cluster));
+    let (reports, membership) =
+        tokio::try_join!(read_reports(client, &view.cluster), membership.next_membership())?;
+    peers.retain(|peer| {
+        membership.members.iter().any(|it| it.lease == peer.worker && !it.is_leaving)
+    });
+    let reports = Reports::from_iter(reports);
+    let owner = output.writer.filter(|_| !output.is_writer_shared).map(|(_, lease)| lease);
+    let get_priority = |worker: LeaseId| (owner == Some(worker), Reverse(worker));
+    let has_precedence = |peer: &Assignment| {
+        let replica = reports.get_replica(&peer.view, peer.worker);
+        let is_same_definition = peer.view.revision == view.revision;
+        let wins_tie = is_same_definition && get_priority(peer.worker) > get_priority(lease.id());
+        // A successor takes the handle from its predecessor, and keeps it.
+        let is_taking_over = !is_same_definition && !is_pending && owner == Some(peer.worker);
+        match purpose {
+            Purpose::RefuseReads => !replica.has_failed() || replica.needs_writer || wins_tie,
+            Purpose::Recompute if replica.is_current() => true,
+            _ => replica.needs_writer && (wins_tie || is_taking_over),
+        }
+    };
+    Ok(!peers.iter().any(has_precedence))
+}

@@ -1,0 +1,30 @@
+# Replicas and replacements of views
+
+## Problem
+
+With 756 MB of input, SIGTERM to a worker stalled its view for 7.1 s and SIGKILL for 9.6 s. Writers of one source fenced each other, so no second worker could
+stand by. A new definition needed a new collection, which ended listeners and left dependent views on the old one.
+
+## Replicas
+
+Replicas compute the same updates, so one may continue from the other's upper. That is wrong if the other wrote anything else: a gap, or another definition's rows.
+Those take the exclusive handle, which fences the shared generation.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a replica gets the shared handle | It joins the generation of a description, by compare-and-set. That also proves that the description still holds | The prototype's open-or-join, which superseded an exclusive handle in the middle of a large append, and needed a second description |
+| An append after the other replica's | The partition skips the updates below its upper | A refusal and a retry. Replicas alternate, so nearly every append would take two round trips, and an idle advance three |
+| Who takes the exclusive handle | Each replica decides from the reports | A primary that the controller picks. A failed primary had to wait 1 s for its demotion, and blanked a healthy view if the controller was paused |
+| One replica extends a gap while another recomputes | The second takes the handle, and writes its contents at the upper that it finds | Insisting on the snapshot's timestamp, which the gap has passed by then, every time |
+| When a replica is current | Once an append of its own finds the upper at most 250 ms ahead | Once it has hydrated. It is then behind by the time of the hydration, and a drain would stall the view for the catch-up |
+| When an old replica stops | The controller removes it once the successors are current | Being fenced by the successor, which sharing ends |
+
+## Replacements
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which definition the contents follow | A revision that the append sets | A row of a system table, which no transaction can change together with an append. After a crash between the two, the old definition would resume on the new contents |
+| Who switches | The new replica, once it has hydrated | The caller. The replica would keep its snapshot in memory for as long as the caller is gone, and other views wait for that memory |
+| The order of revisions | None. The row says which is wanted | Rising ones. A cancellation that loses the race would have needed a third definition and another hydration |
+| When the difference is staged | Before the old replicas are fenced, without timestamps | After it, which stalls the view for a scan of its output. Catching up first and keeping the snapshot can deadlock: a dataflow waits for the memory of its own output |
+| An old definition that is behind | The call waits for it to reach the present, or changes nothing | Starting anyway. The new inputs may be compacted there, which leaves a gap and ends the listeners |
