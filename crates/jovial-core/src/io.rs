@@ -184,6 +184,11 @@ pub enum Output {
         group: GroupId,
         command: StorageCommand,
     },
+    /// Like a `Storage` for each of `commands`, which are the effects of applied entries.
+    StorageBatch {
+        group: GroupId,
+        commands: Vec<StorageCommand>,
+    },
     /// For `frontier::Publisher::apply_update`.
     Frontier(FrontierUpdate),
     Control(ControlOutput),

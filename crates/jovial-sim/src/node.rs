@@ -286,6 +286,8 @@ impl Node {
         };
         control.set_admission_limits(limits);
         data.set_admission_limits(limits);
+        // The plane's own order is that of the partitions. No result may depend on it.
+        data.set_job_runner(Some(|jobs| jobs.into_iter().rev().for_each(|job| job())));
         data.set_forced_deferral(environment.scenario.has_busy_gateways);
         vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
     }
@@ -634,6 +636,11 @@ impl Node {
                 }
                 process.queued_commands.push(command);
                 self.start_log_sync(environment);
+            }
+            Output::StorageBatch { group, commands } => {
+                for command in commands {
+                    self.execute_output(environment, source, Output::Storage { group, command });
+                }
             }
             Output::Storage { group, command: StorageCommand::SendSnapshot { to, .. } } => {
                 self.send_snapshot(environment, group, to, false)

@@ -18,6 +18,10 @@ use crate::clock::Clock;
 /// How late a sleep ends on a free CPU: the kernel's timer slack, and the wake-up.
 const SLEEP_TOLERANCE: Duration = Duration::from_micros(150);
 
+pub fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock").into()
+}
+
 /// The rounds of one thread.
 #[derive(Default)]
 struct Rounds {
@@ -48,8 +52,8 @@ impl Batching {
     /// Updates the policy. Only the data thread calls it, once for each batch.
     pub fn measure_load(&self, now: Monotonic) {
         self.meter.lock().poll(now, || {
-            let cpu_time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
-            let cpu_time = cpu_time.expect("every thread has a CPU clock").into();
+            // Waiting for the partitions' jobs is work, and no sign of a starved node.
+            let cpu_time = read_thread_cpu_time() + crate::offload::job_pool::get_join_time();
             ThreadTimes { cpu_time, busy_time: self.get_busy_time() }
         });
     }

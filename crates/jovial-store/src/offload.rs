@@ -3,6 +3,8 @@
 //! On the data thread, a client's request or a frame needs no wake-up. A task's sockets and timers
 //! stay registered where it opened them, so moving it costs only a spawn.
 
+pub mod job_pool;
+
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;

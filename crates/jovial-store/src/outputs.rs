@@ -148,6 +148,9 @@ impl Executor {
             Output::Storage { group, command } => {
                 self.storage.push(StorageTask::Command(group, command))
             }
+            Output::StorageBatch { group, commands } => commands
+                .into_iter()
+                .for_each(|it| self.storage.push(StorageTask::Command(group, it))),
             Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
             Output::Control(ControlOutput::Catalog(delta)) => {
                 member.gate.apply_catalog_delta(&delta)

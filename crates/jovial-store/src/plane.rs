@@ -22,6 +22,7 @@ use crate::io_poll::IoPoll;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
+use crate::offload::job_pool::run_jobs;
 use crate::outputs::OutputQueue;
 use crate::peers::LinkEvent;
 use crate::responder::Responder;
@@ -53,6 +54,7 @@ impl HostedPlane for DataPlane {
         let is_disk_nearly_full = pressure == Some(WritePressure::DiskNearlyFull);
         self.set_storage_refusal(pressure.map(describe_pressure), is_disk_nearly_full);
         self.replicas_mut().set_disk_level(member.engine.get_disk_level());
+        self.set_job_runner(member.batching.get_policy().should_offload.then_some(run_jobs));
     }
 
     fn finish_batch(&self, member: &Member) {

@@ -1,9 +1,8 @@
-//! Applies a partition's committed entries, on a leader or a follower, and acts on their results.
+//! Acts on the results of a partition's committed entries, on a leader or a follower.
 //!
 //! A follower of three voters knows of a commit one message before its leader does. So any replica
 //! answers the gateways that watch it, passes on votes, and announces frontiers.
 
-use bytes::Bytes;
 use jovial_proto::Rejection;
 use jovial_proto::data::DataResponse;
 use jovial_types::{GroupId, NodeId, Timestamp};
@@ -12,12 +11,11 @@ use super::leader::Leader;
 use super::load::LoadMeter;
 use super::outbox::Outgoing;
 use super::reads::Reads;
-use super::{DataMessage, DataPlane, create_context};
+use super::{DataMessage, DataPlane};
+use crate::Monotonic;
 use crate::frontier::Announcer;
-use crate::partition::{Applied, Command, Decision, Effect, Entry, Partition, TransactionId, Vote};
-use crate::replica::Position;
+use crate::partition::{Applied, Command, Decision, Effect, Partition, TransactionId, Vote};
 use crate::storage::StorageCommand;
-use crate::{Monotonic, Now, Output};
 
 pub struct PartitionReplica {
     pub state: Partition,
@@ -44,7 +42,8 @@ impl PartitionReplica {
         }
     }
 
-    fn handle_effect(&mut self, group: GroupId, effect: Effect, outputs: &mut Vec<Output>) {
+    /// Returns the command for the storage engine, if `effect` is one.
+    pub fn handle_effect(&mut self, effect: Effect) -> Option<StorageCommand> {
         self.reads.handle_effect(&effect);
         match effect {
             Effect::Storage(command) => {
@@ -53,7 +52,7 @@ impl PartitionReplica {
                 {
                     leader.record_write(&self.state, *collection, rows.byte_count());
                 }
-                return outputs.push(Output::Storage { group, command });
+                return Some(command);
             }
             Effect::TableWritten { collection, timestamp, .. } => {
                 self.announcer.record_commit(collection, timestamp)
@@ -68,69 +67,29 @@ impl PartitionReplica {
         if let Some(leader) = &mut self.leader {
             leader.handle_effect(&self.state, effect);
         }
+        None
     }
 }
 
-impl DataPlane {
-    pub(super) fn apply_entry(
-        &mut self,
-        now: Now,
-        (group, Position { term, index }): (GroupId, Position),
-        data: &Bytes,
-        outputs: &mut Vec<Output>,
-    ) {
-        let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
-        (replica.applied_index, replica.applied_term) = (index, term);
-        let (entry, responders) = match &mut replica.leader {
-            Some(leader) => leader.proposals.take_committed(index),
-            None => (Entry::decode(data), Vec::new()),
-        };
-        let (mut effects, mut results) = (Vec::new(), Vec::with_capacity(entry.commands.len()));
-        replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
-        jovial_proto::hops::trace_index("applied", group, index);
-        let closed = replica.state.closed();
-        for (command, applied) in entry.commands.iter().zip(&results) {
-            self.pass_on_result(now.monotonic, (group, closed), command, applied);
-        }
-        if effects.iter().any(|effect| matches!(effect, Effect::SincesAdvanced)) {
-            self.request_watched_sinces(group);
-        }
-        let replica = self.partitions.get_mut(&group).expect("the replica was found above");
-        if let Some(leader) = &mut replica.leader {
-            entry.commands.iter().for_each(|command| replica.load.record_command(command));
-            let (state, applied) =
-                ((self.link.catalog(), &replica.state), entry.commands.iter().zip(&results));
-            self.admission.debit_entry(now.monotonic, state, applied, &effects);
-            let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
-            leader.proposals.answer_entry(
-                &mut context,
-                group,
-                &mut replica.state,
-                entry,
-                responders,
-                results,
-            );
-        }
-        effects.into_iter().for_each(|effect| replica.handle_effect(group, effect, outputs));
-        if let Some(leader) = &mut replica.leader {
-            leader.proposals.answer_grants(now.monotonic, &replica.state, &mut self.outbox);
-        }
-    }
+/// Returns the attempt that `command` gives a result, and its participants.
+pub fn get_attempt(command: &Command) -> Option<(TransactionId, &[GroupId])> {
+    Some(match command {
+        Command::Transaction(transaction) => (transaction.id(), &transaction.participants[..]),
+        Command::Mutate(attempt, _) => (attempt.into(), &[][..]),
+        Command::ForceVote { id, .. } | Command::RefuseVote { id, .. } => (*id, &[][..]),
+        _ => return None,
+    })
+}
 
+impl DataPlane {
     /// Tells those who are not the leader's caller. `Forgotten` speaks of one send, and is not for them.
-    fn pass_on_result(
+    pub(super) fn pass_on_result(
         &mut self,
         now: Monotonic,
         (partition, closed): (GroupId, Timestamp),
-        command: &Command,
+        (id, participants): (TransactionId, &[GroupId]),
         applied: &Applied,
     ) {
-        let (id, participants) = match command {
-            Command::Transaction(transaction) => (transaction.id(), &transaction.participants[..]),
-            Command::Mutate(attempt, _) => (attempt.into(), &[][..]),
-            Command::ForceVote { id, .. } | Command::RefuseVote { id, .. } => (*id, &[][..]),
-            _ => return,
-        };
         match applied {
             Applied::Outcome(Err(Rejection::Forgotten))
             | Applied::Vote(Vote::No(Rejection::Forgotten)) => {}

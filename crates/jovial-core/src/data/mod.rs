@@ -10,6 +10,7 @@
 //!
 //! All requests that arrive together share the reports, the entry and the log's sync.
 
+mod apply_jobs;
 mod applying;
 mod credits;
 mod floor_queue;
@@ -36,6 +37,8 @@ use jovial_proto::control::Topology;
 use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
 
+use self::apply_jobs::ApplyJob;
+pub use self::apply_jobs::{Job, JobRunner};
 use self::applying::PartitionReplica;
 use self::floor_queue::{FloorQueue, Waiter};
 use self::forwarding::ForwardedRequests;
@@ -102,6 +105,7 @@ pub struct DataPlane {
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     deferral: Deferral,
     merged: MergedRequests,
+    job_runner: Option<JobRunner>,
     is_stopping: bool,
     next_follow_at: Monotonic,
     next_check_at: Monotonic,
@@ -155,6 +159,7 @@ impl DataPlane {
             admission: LeaderAdmission::new(config.node, AdmissionLimits::default()),
             deferral: Deferral::default(),
             merged: MergedRequests::default(),
+            job_runner: None,
             tenant_bytes: BTreeMap::new(),
             is_stopping: false,
             next_follow_at: now.monotonic,
@@ -241,13 +246,25 @@ impl DataPlane {
         let mut events = Vec::new();
         self.replicas.set_loading(self.link.catalog().version() == 0);
         let deadline = self.replicas.poll(now.monotonic, outputs, &mut events);
+        let mut jobs = BTreeMap::new();
         for event in events {
-            self.handle_replica_event(now, event, outputs);
+            self.handle_replica_event(now, event, &mut jobs, outputs);
         }
+        self.run_apply_jobs(now, jobs, outputs);
         deadline
     }
 
-    fn handle_replica_event(&mut self, now: Now, event: ReplicaEvent, outputs: &mut Vec<Output>) {
+    /// Adds entries and checkpoints to `jobs`, and runs those before any other event.
+    fn handle_replica_event(
+        &mut self,
+        now: Now,
+        event: ReplicaEvent,
+        jobs: &mut BTreeMap<GroupId, ApplyJob>,
+        outputs: &mut Vec<Output>,
+    ) {
+        if !matches!(event, ReplicaEvent::Committed { .. } | ReplicaEvent::CheckpointDue { .. }) {
+            self.run_apply_jobs(now, std::mem::take(jobs), outputs);
+        }
         if let ReplicaEvent::Committed { data, .. }
         | ReplicaEvent::Restored { state: Some(data), .. } = &event
         {
@@ -263,7 +280,7 @@ impl DataPlane {
                 self.mirror.restart_subscriptions(group);
             }
             ReplicaEvent::Committed { group, index, term, data } => {
-                self.apply_entry(now, (group, Position { term, index }), &data, outputs)
+                jobs.entry(group).or_default().entries.push((Position { term, index }, data))
             }
             ReplicaEvent::LeaderReady { group, term } => {
                 let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
@@ -274,12 +291,7 @@ impl DataPlane {
             }
             ReplicaEvent::LeaderLost { group } => self.resign_leader(now, group, outputs),
             ReplicaEvent::CheckpointDue { group, index } => {
-                self.replicas.checkpoint(
-                    group,
-                    index,
-                    self.partitions[&group].state.encode_for(self.link.cluster_version()),
-                    outputs,
-                );
+                jobs.entry(group).or_default().checkpoint_index = Some(index)
             }
             ReplicaEvent::Removed { group } => {
                 self.resign_leader(now, group, outputs);

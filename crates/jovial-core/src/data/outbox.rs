@@ -1,6 +1,7 @@
 //! Holds back each answer until the timestamp that it reveals is published.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use jovial_proto::Rejection;
@@ -52,6 +53,17 @@ impl Outbox {
         outgoing: Outgoing,
     ) {
         self.waiting.entry(timestamp).or_default().push((outgoing, now));
+    }
+
+    /// Adds the answers of `other` after its own.
+    pub fn append(&mut self, mut other: Self) {
+        self.ready.append(&mut other.ready);
+        for (timestamp, mut answers) in other.waiting {
+            match self.waiting.entry(timestamp) {
+                Entry::Vacant(entry) => _ = entry.insert(answers),
+                Entry::Occupied(mut entry) => entry.get_mut().append(&mut answers),
+            }
+        }
     }
 
     /// Returns the highest timestamp that an answer waits for.

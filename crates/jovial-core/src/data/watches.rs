@@ -29,6 +29,10 @@ impl Watches {
         self.inserted_at.push_back((now, key));
     }
 
+    pub fn contains(&self, key: &Key) -> bool {
+        self.watchers.contains_key(key)
+    }
+
     pub fn remove(&mut self, key: &Key) -> Option<Watcher> {
         self.watchers.remove(key)
     }

@@ -236,7 +236,7 @@ pub enum Decision {
 }
 
 /// The result of one command.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Applied {
     Outcome(Result<Outcome, Rejection>),
     Vote(Vote),

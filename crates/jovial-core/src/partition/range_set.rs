@@ -51,10 +51,13 @@ impl RangeSet {
         rows: &'a Rows,
     ) -> impl Iterator<Item = Row<'a>> {
         let ranges = self.get_ranges(table);
-        rows.iter().take_while(|_| !ranges.is_empty()).filter(|Row { key, .. }| {
-            let index = ranges.partition_point(|(_, range)| *range.start <= **key);
-            index > 0 && ranges[index - 1].1.contains(key)
-        })
+        // Decoding even one row of another table would miss the CPU's cache.
+        rows.iter().take(if ranges.is_empty() { 0 } else { usize::MAX }).filter(
+            |Row { key, .. }| {
+                let index = ranges.partition_point(|(_, range)| *range.start <= **key);
+                index > 0 && ranges[index - 1].1.contains(key)
+            },
+        )
     }
 
     /// Returns the lowest table in which `part` may write a key of the set. Staged rows count as

@@ -82,8 +82,14 @@ fn compute_output_charge(output: &Output) -> Charge {
             let entries = command.writes.iter().flat_map(|write| &write.entries);
             (entries.map(|entry| ENTRY_COST + BYTE_COST * entry.data.len() as u32).sum(), None)
         }
-        Output::Storage { command: StorageCommand::Write { rows, .. }, .. } => {
-            (STORAGE_WRITE_COST + BYTE_COST * count_bytes(rows) as u32, None)
+        Output::StorageBatch { commands, .. } => {
+            let compute_cost = |command: &StorageCommand| match command {
+                StorageCommand::Write { rows, .. } => {
+                    STORAGE_WRITE_COST + BYTE_COST * count_bytes(rows) as u32
+                }
+                _ => Duration::ZERO,
+            };
+            (commands.iter().map(compute_cost).sum(), None)
         }
         _ => (Duration::ZERO, None),
     }
