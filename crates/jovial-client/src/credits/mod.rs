@@ -42,6 +42,10 @@ const STALL_DURATION: Duration = Duration::from_secs(1);
 const MAX_STALLED_COUNT: usize = 16;
 /// While calls wait, cancelled ones and unclaimed credits are collected at this interval.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// A search that finds no flow to start visits all of them. The next one then waits for an answer for this
+/// many flows, but for at most one in `SENDS_PER_SKIPPED_ANSWER` of the sends in flight.
+const FLOWS_PER_SKIPPED_ANSWER: usize = 16;
+const SENDS_PER_SKIPPED_ANSWER: usize = 8;
 /// The retry budget gains one retry of a refusal in this many answers, up to `MAX_RETRY_COUNT`.
 const ANSWERS_PER_RETRY: u32 = 10;
 const MAX_RETRY_COUNT: u32 = 100;
@@ -184,6 +188,8 @@ struct State {
     /// That of the client, in units of one answer.
     retry_budget: Arc<AtomicU32>,
     has_collector: bool,
+    /// How many more answers wake no waiter.
+    skipped_answer_count: usize,
 }
 
 impl State {
@@ -218,6 +224,8 @@ impl State {
                 if is_limited {
                     self.window.record_wait();
                 }
+                self.skipped_answer_count = (self.backlogs.len() / FLOWS_PER_SKIPPED_ANSWER)
+                    .min(self.in_flight.count / SENDS_PER_SKIPPED_ANSWER);
                 break;
             };
             if self.queue.count_items(&flow) == 0 {
@@ -303,6 +311,7 @@ impl Credits {
             outage_allowance: 0.0,
             retry_budget: retry_budget.clone(),
             has_collector: false,
+            skipped_answer_count: 0,
         };
         let lanes = std::array::from_fn(|lane| Arc::new(Mutex::new(create_state(lane))));
         Self { lanes, retry_budget, runtime }
@@ -435,7 +444,10 @@ impl Credit {
         state.silent_since = now;
         let earn = |budget| (budget < MAX_RETRY_COUNT * ANSWERS_PER_RETRY).then_some(budget + 1);
         let _ = state.retry_budget.fetch_update(Ordering::Relaxed, Ordering::Relaxed, earn);
-        state.wake_waiters(now);
+        match state.skipped_answer_count.checked_sub(1) {
+            Some(count) => state.skipped_answer_count = count,
+            None => state.wake_waiters(now),
+        }
     }
 }
 
