@@ -15,6 +15,8 @@ use crate::{Caller, Monotonic, Now, Output};
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A data thread that is this busy explains a saturated leader.
 const SATURATED_BUSY_PERCENT: u8 = 80;
+/// One that is busy for such a share of the time has hardly any queue. At 0, its load has yet to be measured.
+const SPARE_CPU_BUSY_PERCENTS: std::ops::Range<u8> = 1..60;
 
 impl DataPlane {
     /// Routes a request of one of this node's clients, as soon as it has a leader and credits.
@@ -99,6 +101,7 @@ impl DataPlane {
     pub(super) fn send_grants(&mut self, now: Monotonic) {
         let grants = &mut self.admission.grants;
         grants.has_backlog = self.replicas.is_near_backlog();
+        grants.has_spare_cpu = SPARE_CPU_BUSY_PERCENTS.contains(&self.link.usage().busy_percent);
         grants.sync_latency = self.replicas.get_sync_latency();
         for gateway in grants.update_grant(now, self.link.timeline().get_min_round_trip()) {
             self.outbox.send(Outgoing::Message(gateway, DataMessage::Grant(grants.grant())));

@@ -48,6 +48,8 @@ const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Less bulk work, or work of one tenant, than this in an interval delays nobody.
 const MIN_INTERFERING_COST: u64 = 64;
+/// Writes of this mean cost can fill a disk or a link while the CPU has time to spare.
+const MIN_LARGE_WRITE_COST: u64 = 16;
 /// A limit that gateways have used up for this long, with no gap of half that, shows saturation.
 const SATURATION_DURATION: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -192,6 +194,7 @@ struct Interval {
     bulk_cost: u64,
     write_cost: u64,
     majority_cost: u64,
+    majority_count: u64,
 }
 
 /// The first and the latest time at which a condition held, with no gap of half of `SATURATION_DURATION`.
@@ -220,6 +223,8 @@ pub struct GrantController {
     pub sync_latency: Duration,
     /// Whether a log is near its memory limit, at which it would refuse every tenant's rows.
     pub has_backlog: bool,
+    /// Whether the data thread is idle so often that no tenant's requests queue behind another's.
+    pub has_spare_cpu: bool,
     grant: Grant,
     max_grant: Grant,
     /// The grant that was sent last, and when.
@@ -298,8 +303,9 @@ impl GrantController {
             }
             if class == WorkClass::Write {
                 self.interval.write_cost += charge.cost;
-                self.interval.majority_cost +=
-                    u64::from(self.majority_tenant == charge.flow.key) * charge.cost;
+                let count = u64::from(self.majority_tenant == charge.flow.key);
+                self.interval.majority_cost += count * charge.cost;
+                self.interval.majority_count += count;
             }
         }
         let min_total = self.get_min_total();
@@ -444,11 +450,15 @@ impl GrantController {
         let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost
             && interval.majority_cost >= MIN_INTERFERING_COST;
         let is_least = previous.dominant.min(demand.total) <= MIN_LIMIT;
+        // Otherwise a slow sync would count against the tenant, and its limit would shrink for nothing.
+        let can_cause_delay = !self.has_spare_cpu
+            || interval.majority_cost >= MIN_LARGE_WRITE_COST * interval.majority_count;
         let excess = self.latency_without_dominant.measure_excess(
             (tail, base),
             has_dominant_tenant,
             is_least,
         );
+        let excess = if can_cause_delay { excess } else { excess.min(1.0) };
         let excess = if has_dominant_tenant { excess.max(backlog_excess) } else { excess };
         self.grant.dominant =
             adjust_limit(previous.dominant, excess, demand.total, (MIN_LIMIT, max.dominant));

@@ -169,6 +169,24 @@ fn limit_dominant_tenant_for_writes_that_node_only_forwards() {
 }
 
 #[test]
+fn limit_dominant_tenant_beside_spare_cpu_only_for_large_writes() {
+    for (cost, is_limited) in [(5, false), (50, true)] {
+        let mut controller = GrantController::new(Grant::default().total);
+        controller.has_spare_cpu = true;
+        let charge = Charge { flow: Flow { class: WorkClass::Write, key: 1 }, cost };
+        for now in (0..4).map(|index| UPDATE_INTERVAL * index) {
+            for _ in 0..20 {
+                let work = controller.begin_work(now, NodeId(1), charge).unwrap();
+                controller.finish_work(now + 2 * STEP, work, true);
+            }
+            controller.record_forwarded_write(2, 30 * STEP);
+            controller.update_grant(now + UPDATE_INTERVAL, Duration::ZERO);
+        }
+        assert_eq!(controller.grant().dominant < 500, is_limited, "cost={cost}");
+    }
+}
+
+#[test]
 fn widen_bulk_limit_again_if_least_limit_does_not_help_others() {
     let mut model = Model::new(2, 100);
     model.run_load(WorkClass::BulkWrite, 24, 256);
