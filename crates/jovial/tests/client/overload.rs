@@ -27,9 +27,14 @@ async fn refuse_writes_whose_answers_a_starved_client_would_not_read_in_time() {
     let (lease, written) = (fixture.lease.with_timeout(Duration::from_millis(500)), table.clone());
     let load = saturate_runtime();
     let write = tokio::spawn(async move {
-        // The first calls start the measurement.
-        for _ in 0..3 {
-            let _ = commit_key(&lease, &[&written], "early").await;
+        // A connection's task that a timer has queued already may read an answer early in a turn, so
+        // the number of calls until two consecutive answers are late varies.
+        for early_count in 1.. {
+            let result = commit_key(&lease, &[&written], "early").await;
+            if result.is_err_and(|error| error.message.contains("every request waits in queues")) {
+                break;
+            }
+            assert!(early_count < 20, "no write is refused: early_count={early_count}");
         }
         let mut results = Vec::new();
         for _ in 0..4 {
