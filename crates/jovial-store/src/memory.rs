@@ -1,9 +1,8 @@
 //! Measures the process's memory, and tells the data plane how near it is to its limit.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -58,9 +57,9 @@ impl ResidentMemory {
         Ok(Self { file: File::open("/proc/self/statm")?, page_bytes: page_bytes as u64 })
     }
 
-    fn read_bytes(&self) -> Option<u64> {
+    fn read_bytes(&mut self) -> Option<u64> {
         let mut buffer = [0; 128];
-        let length = self.file.read_at(&mut buffer, 0).ok()?;
+        let length = self.file.rewind().and_then(|()| self.file.read(&mut buffer)).ok()?;
         let page_count = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?;
         Some(page_count.parse::<u64>().ok()? * self.page_bytes)
     }
@@ -68,7 +67,7 @@ impl ResidentMemory {
 
 /// Runs until the process exits. The limit follows the node's state, within `limit_range`.
 pub async fn monitor_memory(planes: PlaneMailboxes, limit_range: RangeInclusive<u64>) {
-    let memory = match ResidentMemory::open() {
+    let mut memory = match ResidentMemory::open() {
         Ok(memory) => memory,
         Err(error) => return tracing::warn!(%error, "cannot measure the node's resident memory"),
     };
