@@ -15,7 +15,7 @@ or by giving them to every second node of one cluster and then swapping. Figures
 | Change | Before | After | Evidence |
 |---|---|---|---|
 | At most one sync in 8 ms at full pressure | 427 | 353 | One run each. Syncs fell from 222 to 118 a second, the log thread from 96 to 47, and context switches by 40%. The visible p50 and p99 were 44 and 124 ms before, and 40 and 79 after |
-| A thread's freed blocks are reused first | 250, 275, 276 | 243, 268, 273 | The data thread, in three mixed clusters. The allocator's symbols fell by 12, but part of their misses moved to the first write |
+| Not kept: a thread's freed blocks are reused first | 250, 275, 276 | 243, 268, 273 | The data thread, in three mixed clusters. The allocator's symbols fell by 12, but part of their misses moved to the first write |
 | Short cached ranges are read on the data thread | 12 + 3 | 5 | The read threads and their wake-up, against the read itself. The first figure is from `quarter.toml` |
 | Frames are encoded without a call for each byte | 7.0 | 5.3 | The encoding for peers. The first figure is from `quarter.toml` |
 
@@ -23,7 +23,7 @@ TLS reads of 64 KiB, the sizing of connections' buffers, the hash table of lease
 
 ## Wrong guesses
 
-- **The allocator** had 8% of the data thread, and a cache in front of it saved 3%.
+- **The allocator** had 8% of the data thread, and a cache in front of it saved 3%. That does not pay for unsafe code, so it is in `experiments/thread-cache`.
 - **Checkpoints do not coincide** within a node, since each tick takes only the largest log. That is from reading the code.
 
 ## The default memory limit

@@ -3,6 +3,9 @@
 //! mimalloc hands out all other free blocks of a page before one that was just freed, and reads each
 //! to find the next. In a node that handles thousands of short-lived messages between long-lived
 //! log entries, most allocations then miss the cache. See journal/cpu-costs.md.
+//!
+//! It saved only 3% of the data thread, so it is not built. To try it, make it a module of
+//! `crates/jovial/src/allocator.rs`, use `CachedMiMalloc` for `MiMalloc`, and call `enable_thread_caches`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -95,6 +98,25 @@ pub fn enable_thread_caches() {
     IS_ENABLED.store(true, Ordering::Relaxed);
 }
 
+/// Reallocates `block` by copying it. Its contract is that of [`GlobalAlloc::realloc`].
+unsafe fn move_block(
+    allocator: &impl GlobalAlloc,
+    block: *mut u8,
+    layout: Layout,
+    new_size: usize,
+) -> *mut u8 {
+    // SAFETY: the caller guarantees that `new_size` makes a valid layout, and that `block` has `layout`.
+    unsafe {
+        let new_block =
+            allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+        if !new_block.is_null() {
+            new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+            allocator.dealloc(block, layout);
+        }
+        new_block
+    }
+}
+
 /// mimalloc, behind the calling thread's cache.
 pub struct CachedMiMalloc;
 
@@ -130,7 +152,7 @@ unsafe impl GlobalAlloc for CachedMiMalloc {
             match (find_size_class(layout), find_size_class(new_layout)) {
                 (None, None) => MiMalloc.realloc(block, layout, new_size),
                 (class, new_class) if class == new_class => block,
-                _ => super::move_block(self, block, layout, new_size),
+                _ => move_block(self, block, layout, new_size),
             }
         }
     }
