@@ -54,6 +54,8 @@ struct Sends<'a> {
     /// The gateway whose reply is awaited.
     awaited: Option<Arc<Link>>,
     is_redirected: bool,
+    /// It has been sent again after a gateway lost its leader.
+    has_resent_in_outage: bool,
     has_sent: bool,
     /// Set if its sends take credits.
     flow: Option<Flow>,
@@ -101,6 +103,7 @@ impl Router {
             permit: None,
             awaited: None,
             is_redirected: false,
+            has_resent_in_outage: false,
             has_sent: false,
             flow: class.map(|class| Flow::new(class, call.tenant_hash, &destination.groups)),
             follows_outage: false,
@@ -316,6 +319,13 @@ impl Sends<'_> {
             }
             Some(error) if !self.may_retry_refusal(&error) => return Err(error.into()),
             _ => {}
+        }
+        // A gateway holds a request during an election, so the first resend needs no other one and no delay.
+        if is_outage
+            && self.destination.affinity != Affinity::Bulk
+            && !std::mem::replace(&mut self.has_resent_in_outage, true)
+        {
+            return Ok(());
         }
         if is_gateway_in_doubt {
             if self.rejecters.contains(&node) {

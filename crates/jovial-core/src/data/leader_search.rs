@@ -1,15 +1,17 @@
 //! What a node does while a partition changes its leader.
 //!
 //! A new leader announces itself to every node, so no timer is on the path of a failover. Meanwhile a
-//! gateway holds its clients' requests, for as long as an election should take. Probes find a leader
-//! whose announcement was lost.
+//! gateway holds its clients' requests, or forwards them to the candidate that it has voted for, which
+//! holds them. That lasts as long as an election should take. Probes find a leader whose announcement was lost.
+
+use std::time::Duration;
 
 use jovial_proto::data::DataRequest;
 use jovial_types::{GroupId, NodeId};
 
 use super::outbox::Outgoing;
 use super::requests::get_partition;
-use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse};
+use super::{DataMessage, DataPlane, Forward, PartitionRequest, PartitionResponse};
 use crate::{Caller, Monotonic, Now};
 
 /// A request that waits for a leader, with the time at which its client stops waiting.
@@ -46,7 +48,7 @@ impl DataPlane {
         failed_node: Option<NodeId>,
     ) {
         let (previous, local_hint) =
-            (self.find_leader_node(partition), self.replicas.get_leader(partition));
+            (self.find_leader_node(partition), self.replicas.get_presumed_leader(partition));
         let Some(is_new_term) = self.router.handle_is_leader(partition, (term, leader), local_hint)
         else {
             return;
@@ -89,8 +91,9 @@ impl DataPlane {
 
     /// Returns whether `partition` has no known leader, and has not lacked one for long.
     fn is_electing(&self, now: Monotonic, partition: GroupId) -> bool {
-        let is_led_here = || self.partitions.get(&partition).is_some_and(|it| it.leader.is_some());
-        self.find_leader_node(partition).is_none_or(|node| node == self.node && !is_led_here())
+        let is_led_here = self.partitions.get(&partition).is_some_and(|it| it.leader.is_some());
+        !is_led_here
+            && self.find_leader_node(partition).is_none_or(|node| node == self.node)
             && !self.router.is_unavailable(now, partition)
             && !self.get_target_replicas(partition).is_empty()
     }
@@ -102,7 +105,9 @@ impl DataPlane {
         request: &DataRequest,
     ) -> Option<GroupId> {
         let is_awaited = |partition: &GroupId| {
-            self.router.held_requests.contains_key(partition) || self.is_electing(now, *partition)
+            self.router.held_requests.contains_key(partition)
+                || self.router.held_forwards.contains_key(partition)
+                || self.is_electing(now, *partition)
         };
         let partition = match request {
             DataRequest::Commit { parts, .. } => {
@@ -116,12 +121,32 @@ impl DataPlane {
         partition.filter(|_| deadline > now + 2 * self.router.get_election_timeout())
     }
 
+    /// Handles a request of `gateway`, as soon as its partition has a leader.
+    pub(super) fn submit_forward(&mut self, now: Now, gateway: NodeId, forward: Box<Forward>) {
+        let deadline = now.monotonic + Duration::from_millis(forward.timeout_ms.into());
+        match self.find_awaited_partition((now.monotonic, deadline), &forward.request) {
+            Some(partition) => {
+                let forwards = self.router.held_forwards.entry(partition).or_default();
+                forwards.push((gateway, now.monotonic, forward))
+            }
+            None => self.handle_forward(now, gateway, *forward),
+        }
+    }
+
     /// Submits the held requests of each partition whose election has ended, or is overdue.
     pub(super) fn release_held_requests(&mut self, now: Now) {
-        for partition in Vec::from_iter(self.router.held_requests.keys().copied()) {
-            if self.is_electing(now.monotonic, partition) {
+        for partition in self.router.list_awaited_partitions() {
+            let is_electing = self.is_electing(now.monotonic, partition);
+            if self.router.review_hold(now.monotonic, partition, is_electing) {
                 self.probe_partition(now.monotonic, partition);
                 continue;
+            }
+            let forwards = self.router.held_forwards.remove(&partition).unwrap_or_default();
+            for (gateway, arrived_at, mut forward) in forwards {
+                let waited_ms = (now.monotonic - arrived_at).as_millis().try_into();
+                forward.timeout_ms =
+                    forward.timeout_ms.saturating_sub(waited_ms.unwrap_or(u32::MAX));
+                self.handle_forward(now, gateway, *forward);
             }
             let requests = self.router.held_requests.remove(&partition).unwrap_or_default();
             for (caller, deadline, request) in requests {

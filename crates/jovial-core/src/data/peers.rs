@@ -28,7 +28,7 @@ impl DataPlane {
             DataMessage::Response { partition, response } => {
                 self.handle_partition_response(now.monotonic, from, partition, response)
             }
-            DataMessage::Forward(forward) => self.handle_forward(now, from, *forward),
+            DataMessage::Forward(forward) => self.submit_forward(now, from, forward),
             DataMessage::Reply { request_id, result } => {
                 self.handle_reply(now.monotonic, request_id, result)
             }
@@ -154,7 +154,8 @@ impl DataPlane {
             }
             PartitionResponse::NotLeader => {
                 self.coordinator.record_loss(from, Some(partition));
-                self.router.handle_not_leader(partition, None, self.replicas.get_leader(partition));
+                let local_hint = self.replicas.get_presumed_leader(partition);
+                self.router.handle_not_leader(partition, None, local_hint);
                 self.probe_partition(now, partition);
             }
         }
@@ -164,7 +165,7 @@ impl DataPlane {
     pub(super) fn find_leader_node(&self, partition: GroupId) -> Option<NodeId> {
         let get_preferred =
             || Some(self.link.catalog().topology().get_group(partition)?.preferred_leader);
-        let local_hint = self.replicas.get_leader(partition);
+        let local_hint = self.replicas.get_presumed_leader(partition);
         let candidates = [
             local_hint.filter(|node| *node == self.node),
             self.router.get_leader(partition, local_hint),

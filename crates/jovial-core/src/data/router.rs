@@ -1,10 +1,11 @@
 //! Tracks which node leads each partition that this node sends requests to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_types::{GroupId, NodeId};
 
+use super::Forward;
 use super::leader_search::HeldRequest;
 use crate::Monotonic;
 
@@ -24,6 +25,8 @@ struct Route {
     last_probe_at: Option<Monotonic>,
     last_wide_probe_at: Monotonic,
     unanswered_since: Option<Monotonic>,
+    /// Since when requests have waited for a leader, which may answer probes and yet be unreachable.
+    held_since: Option<Monotonic>,
 }
 
 #[derive(Debug, Default)]
@@ -31,6 +34,8 @@ pub struct Router {
     routes: BTreeMap<GroupId, Route>,
     /// By the partition whose leader they wait for, in order of arrival.
     pub held_requests: BTreeMap<GroupId, Vec<HeldRequest>>,
+    /// The same for other gateways' requests, each with its gateway and its time of arrival.
+    pub held_forwards: BTreeMap<GroupId, Vec<(NodeId, Monotonic, Box<Forward>)>>,
     /// The round trip to a majority of the nodes, as of the latest probe.
     pub round_trip: Duration,
 }
@@ -50,6 +55,25 @@ impl Router {
     pub fn is_unavailable(&self, now: Monotonic, partition: GroupId) -> bool {
         let unanswered_since = self.routes.get(&partition).and_then(|route| route.unanswered_since);
         unanswered_since.is_some_and(|since| now >= since + self.get_election_timeout())
+    }
+
+    /// Lists the partitions with held requests.
+    pub fn list_awaited_partitions(&self) -> BTreeSet<GroupId> {
+        self.held_requests.keys().chain(self.held_forwards.keys()).copied().collect()
+    }
+
+    /// Returns whether the held requests of `partition` go on waiting. If they have waited too long
+    /// for an election, the partition becomes unavailable.
+    pub fn review_hold(&mut self, now: Monotonic, partition: GroupId, is_electing: bool) -> bool {
+        let timeout = self.get_election_timeout();
+        let route = self.routes.entry(partition).or_default();
+        let held_since = route.held_since.take().unwrap_or(now);
+        if is_electing && now >= held_since + timeout {
+            route.unanswered_since = Some(held_since);
+        } else if is_electing {
+            route.held_since = Some(held_since);
+        }
+        route.held_since.is_some()
     }
 
     /// Returns whether to probe the replicas of `partition` now.

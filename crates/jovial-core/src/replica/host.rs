@@ -421,6 +421,11 @@ impl ReplicaHost {
         self.replicas.by_group.get(&group)?.raft.get_leader()
     }
 
+    /// Like `get_leader`, but during an election returns the candidate that the local replica has voted for.
+    pub fn get_presumed_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.replicas.by_group.get(&group)?.raft.get_presumed_leader()
+    }
+
     /// Returns the leader of `group` and its term, if the local replica follows it and may serve reads:
     /// it is trusted, its node is healthy, and the storage engine has exactly the delivered entries.
     pub fn get_followed_leader(&self, group: GroupId) -> Option<(NodeId, u64)> {

@@ -68,6 +68,18 @@ impl Raft {
         }
     }
 
+    /// Returns the leader, or else the candidate that has this replica's vote and has not led since.
+    pub fn get_presumed_leader(&self) -> Option<NodeId> {
+        let candidate = match &self.role {
+            Role::Candidate(candidate) => self.core.vote.filter(|_| !candidate.is_pre_vote()),
+            _ => self
+                .core
+                .vote
+                .filter(|it| ![self.last_leader, Some(self.core.node)].contains(&Some(*it))),
+        };
+        self.get_leader().or(candidate)
+    }
+
     pub fn as_leader(&self) -> Option<&Leader> {
         match &self.role {
             Role::Leader(leader) => Some(leader),
