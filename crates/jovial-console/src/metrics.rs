@@ -2,10 +2,12 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use jovial_proto::activity::Grouping;
 use jovial_proto::admin::{LatencyHistogram, NodeStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
@@ -14,15 +16,27 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use crate::Console;
+use crate::activity_metrics::ActivityCollector;
 use crate::exposition::respond_with_metrics;
+
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
     let status = match console.get_node_status().await {
         Ok(status) => status,
         Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
     };
+    // A node whose data plane hangs must still export the metrics that show it.
+    let collect = |grouping| ActivityCollector::collect(&console, grouping);
+    let activity =
+        async { tokio::try_join!(collect(Grouping::Tenant), collect(Grouping::Collection)) };
+    let activity = tokio::time::timeout(ACTIVITY_TIMEOUT, activity).await;
     respond_with_metrics(&console.admin.security, status.unready_reason.is_none(), |registry| {
         registry.register_collector(Box::new(StatusCollector(status)));
+        if let Ok(Ok((tenants, collections))) = activity {
+            registry.register_collector(Box::new(tenants));
+            registry.register_collector(Box::new(collections));
+        }
     })
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use jovial_types::{ClusterVersion, GroupId, NodeId, ProcessVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::activity::{ActivityListing, ActivityQuery};
 use crate::control::{Bootstrap, NodeAddress};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub enum AdminRequest {
     /// Proposes the update in each partition that the node leads, and returns `LossesUpdated`.
     /// Repeat it until every partition has applied it.
     UpdateLosses(LossUpdate),
+    /// Returns the node's share of the `Activity`.
+    ListActivity(ActivityQuery),
 }
 
 /// What the operator and all nodes know of a timeline whose authority is about to be rebuilt.
@@ -65,6 +68,7 @@ pub enum AdminResponse {
     Losses(Vec<PartitionLosses>),
     /// The partitions that have applied the update, each with whether it waits for `LossUpdate::Resume`.
     LossesUpdated(Vec<(GroupId, bool)>),
+    Activity(Box<ActivityListing>),
 }
 
 /// The commit timestamps `start..end` that a forced recovery of `partition` may have lost.

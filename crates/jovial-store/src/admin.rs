@@ -9,6 +9,7 @@ use jovial_core::Now;
 use jovial_core::control::{ControlPlane, force_quorum};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, ReplicaHost, Trust};
+use jovial_proto::activity::{ActivityListing, ActivityQuery};
 use jovial_proto::admin::{AdminRequest, AdminResponse, DataStatus, NodeStatus, ReplicaStatus};
 use jovial_types::{Error, ErrorKind, GroupId, Result, Timestamp};
 use nix::sys::resource::{UsageWho, getrusage};
@@ -73,6 +74,9 @@ pub async fn handle_admin_request(
             let update_losses = move |plane: &mut DataPlane| plane.update_losses(&update);
             Ok(AdminResponse::LossesUpdated(get_member(node)?.planes.inspect(update_losses).await))
         }
+        AdminRequest::ListActivity(query) => {
+            Ok(AdminResponse::Activity(Box::new(list_activity(node, query).await?)))
+        }
         AdminRequest::ListLosses(intervals) => {
             let list_losses = move |plane: &mut DataPlane| plane.list_losses(&intervals);
             Ok(AdminResponse::Losses(get_member(node)?.planes.inspect(list_losses).await))
@@ -80,7 +84,11 @@ pub async fn handle_admin_request(
     }
 }
 
-fn get_member(node: &Node) -> Result<&Member> {
+pub async fn list_activity(node: &Node, query: ActivityQuery) -> Result<ActivityListing> {
+    node.counters.activity.list_activity(get_member(node)?, query).await
+}
+
+fn get_member(node: &Node) -> Result<&Arc<Member>> {
     match node.member.get() {
         Some(member) => Ok(member),
         None => Err(Error::new(ErrorKind::Unavailable, node.describe_absent_member())),

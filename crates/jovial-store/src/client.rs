@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
+use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin, find_first_collection};
 use jovial_core::{Caller, ConnectionId, Input};
-use jovial_net::{Connection, FrameReader, Principal, Purpose};
+use jovial_net::{Connection, FrameReader, Principal, Purpose, Role};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
@@ -214,7 +214,12 @@ impl ClientConnection {
         }
     }
 
-    fn route_admin_request(&mut self, id: u64, request: AdminRequest) -> Result<(), Rejection> {
+    fn route_admin_request(&mut self, id: u64, mut request: AdminRequest) -> Result<(), Rejection> {
+        if let AdminRequest::ListActivity(query) = &mut request
+            && let Role::Tenant { tenant } = &self.client.requester.principal.role
+        {
+            query.tenant.get_or_insert_with(|| tenant.clone());
+        }
         authorize_admin(&self.client.requester.principal, &request)?;
         if matches!(request, AdminRequest::Ping) {
             self.client.enqueue_response(&ResponseFrame::new(
@@ -262,10 +267,14 @@ impl ClientConnection {
             &mut self.verified_tokens,
             &mut request,
             frame_bytes,
-        )?;
+        );
+        let collection = find_first_collection(&request);
+        let activity = &self.node.counters.activity;
+        let permit = permit.inspect_err(|it| activity.record_rejection(collection, it))?;
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));
         responder.is_timed = is_timed(&request);
+        responder.set_collection(collection, &request);
         if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
             responder.set_deferrable();
         }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use jovial_proto::admin::{LatencyHistogram, NodeCounters};
 
+use crate::activity::ActivityMeter;
+
 /// The shared form of [`NodeCounters`].
 #[derive(Debug, Default)]
 pub struct Counters {
@@ -25,6 +27,7 @@ pub struct Counters {
     /// Of reads that are not long polls.
     pub read_latency: Histogram,
     pub log_sync_latency: Histogram,
+    pub activity: ActivityMeter,
 }
 
 /// The shared form of [`LatencyHistogram`].

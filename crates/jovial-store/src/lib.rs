@@ -16,6 +16,7 @@
 //! `control` thread shares nothing with data traffic except the log. `data` also does the work of
 //! `client`, `link`, `output` and `frontier` until it is busy, and with `client-threads = 0` always.
 
+mod activity;
 mod admin;
 mod batching;
 mod client;

@@ -10,6 +10,7 @@ use jovial_link::ThreadTimes;
 use jovial_storage::ScanPriority;
 use nix::time::{ClockId, clock_gettime};
 
+use crate::counters::Counters;
 use crate::fitness::get_unfit_reason;
 use crate::member::Member;
 
@@ -17,11 +18,12 @@ use crate::member::Member;
 const SIZE_REPORT_PERIOD: u64 = 10;
 
 /// Runs until the process exits.
-pub async fn measure_load(member: Arc<Member>) {
+pub async fn measure_load(member: Arc<Member>, counters: Arc<Counters>) {
     let mut previous = sample_data_thread(&member).await;
     let (mut stored_bytes, mut has_quotas) = (Vec::new(), false);
     for round in 0u64.. {
         tokio::time::sleep(REPORT_INTERVAL).await;
+        counters.activity.advance_window();
         let (earlier, current) = (previous, sample_data_thread(&member).await);
         previous = current;
         let get_percent = |time: Duration| {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
 use jovial_core::PlaneKind;
 use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
+use jovial_proto::activity::{ActivityListing, ActivityQuery};
 use jovial_proto::admin::NodeStatus;
 use jovial_types::{Error, ErrorKind};
 use parking_lot::Mutex;
@@ -56,12 +57,22 @@ pub struct Node {
 pub struct NodeHandle(Arc<OnceLock<Arc<Node>>>);
 
 impl NodeHandle {
-    /// Runs on the node's main thread, as a client's request does. Has no timeout.
     pub async fn get_status(self) -> Result<NodeStatus, Error> {
+        self.run(|node| async move { crate::admin::get_node_status(&node).await }).await
+    }
+
+    pub async fn list_activity(self, query: ActivityQuery) -> Result<ActivityListing, Error> {
+        self.run(|node| async move { crate::admin::list_activity(&node, query).await }).await?
+    }
+
+    /// Runs on the node's main thread, as a client's request does. Has no timeout.
+    async fn run<F>(self, create_task: impl FnOnce(Arc<Node>) -> F) -> Result<F::Output, Error>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
         let describe = |message| Error::new(ErrorKind::Unavailable, message);
         let node = self.0.get().cloned().ok_or_else(|| describe("the node is starting"))?;
-        let runtime = node.runtimes.main.clone();
-        let task = runtime.spawn(async move { crate::admin::get_node_status(&node).await });
+        let task = node.runtimes.main.clone().spawn(create_task(node));
         task.await.map_err(|_| describe("the node is stopping"))
     }
 }

@@ -9,7 +9,7 @@ use jovial_link::WriteClass;
 use jovial_net::FrameSender;
 use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
-use jovial_types::ErrorKind;
+use jovial_types::{CollectionId, ErrorKind};
 
 use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
@@ -73,6 +73,9 @@ pub struct Responder {
     /// `decoded_at` plus the time that the request has waited for load.
     pub started_at: Instant,
     is_deferrable: bool,
+    /// The collection whose activity the request is part of.
+    collection: Option<CollectionId>,
+    adds_rows: bool,
     request_id: u64,
     _permit: Option<Permit>,
 }
@@ -85,11 +88,19 @@ impl Responder {
             client,
             is_timed: false,
             is_deferrable: false,
+            collection: None,
+            adds_rows: false,
             decoded_at: now,
             started_at: now,
             request_id,
             _permit: permit,
         }
+    }
+
+    pub fn set_collection(&mut self, collection: Option<CollectionId>, request: &DataRequest) {
+        self.collection = collection;
+        self.adds_rows =
+            matches!(request, DataRequest::Mutate { mutation, .. } if mutation.adds_rows());
     }
 
     /// Marks the request as an empty append or a downgrade.
@@ -113,6 +124,16 @@ impl Responder {
         let now = Instant::now();
         if let (true, Ok(response)) = (self.is_timed, &result) {
             self.record_latency(now, response);
+        }
+        let activity = &self.client.counters.activity;
+        match (&result, self.collection) {
+            (Ok(_), Some(collection)) if self.is_timed || self.adds_rows => {
+                let (latency, queue_time) =
+                    (now - self.decoded_at, self.started_at - self.decoded_at);
+                activity.record_success(collection, latency, queue_time)
+            }
+            (Ok(_), _) => {}
+            (Err(rejection), collection) => activity.record_rejection(collection, rejection),
         }
         let frame = ResponseFrame::new(self.request_id, result);
         self.client.enqueue_response(&frame.with_service_time(now - self.started_at));

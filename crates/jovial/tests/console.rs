@@ -255,6 +255,31 @@ async fn export_every_metric_that_alerts_use() {
 }
 
 #[tokio::test]
+async fn export_only_the_few_tenants_that_stand_out() {
+    let (cluster, address) = start_cluster(1, false);
+    let names = Vec::from_iter((0..40).map(|index| format!("t{index}/\"rows\"")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    cluster.run(&[&["collection", "create"], &names[..]].concat());
+    let format_commit = |(index, table)| {
+        let value = "v".repeat(if index == 7 { 900_000 } else { 20_000 });
+        serde_json::json!({"writes": [{"table": table, "key": "k", "value": value}]}).to_string()
+    };
+    let input = Vec::from_iter(names.iter().enumerate().map(format_commit)).join("\n");
+    let deadline = Instant::now() + TIMEOUT;
+    let metrics = loop {
+        cluster.run_with_input(&["commit"], &input).expect_success();
+        let (_, metrics) = get_path(&Security::plaintext(), &address, &address, "/metrics").await;
+        if metrics.contains(r#"jovial_collection_load_cores{collection="t7/\"rows\""}"#) {
+            break metrics;
+        }
+        assert!(Instant::now() < deadline, "{metrics}");
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    };
+    assert!((1..=20).contains(&metrics.matches("\njovial_collection_load_cores{").count()));
+    assert!(metrics.contains("# TYPE jovial_tenant_refusals_per_second gauge"), "{metrics}");
+}
+
+#[tokio::test]
 async fn report_compaction_lag_while_hold_lasts() {
     let (cluster, address) = start_cluster(1, false);
     cluster.run(&["collection", "set-retention", MARKUP_NAME, "0s"]);

@@ -1,10 +1,11 @@
-//! Reports for operators, which `jovial status`, `jovial explain` and the web console present.
+//! Reports for operators, which `jovial status`, `jovial top`, `jovial explain` and the web console present.
 //! Each serializes to the JSON that those commands print.
 
 mod explain;
 mod holds;
 mod savepoints;
 mod status;
+mod top;
 mod upgrade;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ pub use self::savepoints::SavepointReport;
 pub use self::status::{
     Availability, GroupReport, NodeReport, RoleReport, StatusReport, ViewReport,
 };
+pub use self::top::{Grouping, MAX_TOP_ROWS, SortKey, TopOptions, TopReport, TopRow};
 pub use self::upgrade::{ProcessReport, UpgradeReport};
 
 /// How long a report waits for a query that needs a quorum.

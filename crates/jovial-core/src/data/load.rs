@@ -2,18 +2,24 @@
 //!
 //! The leader counts the writes that it applies, and each replica counts the reads that it serves.
 
+use std::time::Duration;
+
+use jovial_proto::activity::Activity;
 use jovial_proto::data::Mutation;
 use jovial_proto::load::{LOAD_WINDOW, Load};
 use jovial_proto::read::Query;
-use jovial_types::{CollectionId, GroupId, TenantId};
+use jovial_types::{CollectionId, CollectionKind, GroupId, TenantId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::DataPlane;
-use crate::Monotonic;
+use super::leader::IDLE_TICK_INTERVAL;
 use crate::catalog::{CatalogView, MIN_HOT_COST};
 use crate::control::ReplicaLoad;
 use crate::partition::{Command, Transaction};
+use crate::{Monotonic, Now};
 
+/// An idle table's upper is up to one tick behind, so less than this counts as no lag.
+const MIN_TABLE_LAG: Duration = IDLE_TICK_INTERVAL.saturating_mul(2);
 const REPORTED_TENANT_COUNT: usize = 16;
 const REPORTED_COLLECTION_COUNT: usize = 64;
 
@@ -144,6 +150,31 @@ impl DataPlane {
                 replica.load.get_counts(collection).read_bytes += byte_count as f32;
             }
         }
+    }
+
+    /// Lists the loads of the local replicas, and the lags in the partitions that this node leads.
+    /// A collection may have one entry of each. It visits every collection of those partitions.
+    pub fn list_activity(&self, now: Now) -> Vec<(CollectionId, Activity)> {
+        let (timeline, mut entries) = (self.link.timeline(), Vec::new());
+        let present = timeline.current_timestamp(now).max(timeline.get_clock(now));
+        for replica in self.partitions.values() {
+            let convert = |&(id, load): &_| (id, Activity { load, ..Activity::default() });
+            entries.extend(replica.load.rates.iter().map(convert));
+            let (state, is_leader) = (&replica.state, replica.leader.is_some());
+            for (id, collection) in state.collections().iter().take_while(|_| is_leader) {
+                let (upper, is_table) =
+                    (state.get_upper(*id, collection), collection.kind == CollectionKind::Table);
+                // Other uppers are offsets, or were never written.
+                let has_lag = collection.dropped_at.is_none()
+                    && !state.is_frozen(*id)
+                    && upper >= Timestamp::TIMELINE_START;
+                let lag = present.duration_since(upper);
+                if has_lag && (!is_table || lag > MIN_TABLE_LAG) {
+                    entries.push((*id, Activity { lag, ..Activity::default() }));
+                }
+            }
+        }
+        entries
     }
 
     pub(super) fn build_load_reports(&mut self, now: Monotonic) -> Vec<(GroupId, ReplicaLoad)> {

@@ -88,6 +88,11 @@ pub fn try_visit_part<'a, E>(
     part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read))
 }
 
+/// Returns the collection that `request` is accounted to.
+pub fn find_first_collection(request: &DataRequest) -> Option<CollectionId> {
+    AccessSet(request).try_visit(|touch| Err(touch.collection)).err()
+}
+
 pub struct AccessSet<'a>(pub &'a DataRequest);
 
 impl<'a> AccessSet<'a> {

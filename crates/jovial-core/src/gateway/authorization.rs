@@ -208,6 +208,12 @@ pub fn authorize_data(
 }
 
 pub fn authorize_admin(principal: &Principal, request: &AdminRequest) -> Verdict {
+    if let AdminRequest::ListActivity(query) = request {
+        let is_own = matches!(&principal.role, Role::Tenant { tenant }
+            if query.tenant.as_ref() == Some(tenant) && tenant != SYSTEM_TENANT);
+        let is_allowed = is_own || is_unrestricted(&principal.role);
+        return require(is_allowed, principal, || "see the activity of other tenants".into());
+    }
     let is_allowed = is_unrestricted(&principal.role) || matches!(request, AdminRequest::Ping);
     require(is_allowed, principal, || "administer a node".into())
 }

@@ -6,7 +6,7 @@ use jovial_proto::data::{DataRequest, TransactionPart};
 use jovial_types::CollectionId;
 use jovial_types::limits::MAX_METADATA_BYTES;
 
-use super::access_set::{AccessSet, try_visit_part};
+use super::access_set::{find_first_collection, try_visit_part};
 use crate::catalog::CatalogView;
 
 /// The unit of cost is one table write, or this many bytes of a request.
@@ -87,7 +87,7 @@ pub fn get_charge(
     let class = if has_cursor && class == WorkClass::Listen { WorkClass::Scan } else { class };
     let key = match class {
         WorkClass::Maintenance => connection_key,
-        _ => get_tenant_key(catalog, AccessSet(request).try_visit(|it| Err(it.collection)).err()),
+        _ => get_tenant_key(catalog, find_first_collection(request)),
     };
     (cost > 0).then_some(Charge { flow: Flow { class, key }, cost: cost as u64 })
 }

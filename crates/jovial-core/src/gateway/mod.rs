@@ -32,6 +32,7 @@ use jovial_types::{CollectionId, TenantId};
 use parking_lot::RwLock;
 
 use self::access_set::AccessSet;
+pub use self::access_set::find_first_collection;
 use self::admission::Admission;
 pub use self::admission::{AdmissionLimits, Permit};
 pub use self::authorization::authorize_admin;
@@ -80,6 +81,10 @@ impl RequestFilter {
 
     pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
         self.tenants.write().apply_delta(delta);
+    }
+
+    pub fn get_collection_name(&self, collection: CollectionId) -> Option<Arc<str>> {
+        Some(self.tenants.read().get_collection(collection)?.name.clone())
     }
 
     /// Returns whether the tenant of `collection` is over its storage quota, if it has one.

@@ -10,6 +10,7 @@ mod read;
 mod resumption;
 mod savepoint;
 mod status;
+mod top;
 
 use clap::{Args, CommandFactory, Subcommand};
 use jovial_client::{Client, Collection, Lease, LeaseOptions, OwnerKind, Timestamp};
@@ -30,6 +31,8 @@ pub enum Command {
 pub enum StoreCommand {
     /// Show the store's health, and what needs attention
     Status(status::StatusArguments),
+    /// Show the busiest tenants or collections, with their latency, queueing, refusals and lag
+    Top(top::TopArguments),
     /// Say why a collection's upper and since are behind
     Explain(explain::ExplainArguments),
     /// Create, list, inspect and drop collections
@@ -104,6 +107,7 @@ impl StoreCommand {
         matches!(
             self,
             Self::Status(_)
+                | Self::Top(_)
                 | Self::Explain(_)
                 | Self::Collection(
                     collection::Command::List { .. } | collection::Command::Show { .. }
@@ -124,6 +128,7 @@ impl StoreCommand {
         let output = if self.is_read_only() { output.for_read_only_command() } else { output };
         match self {
             Self::Status(command) => command.run(client, output).await,
+            Self::Top(command) => command.run(client, output).await,
             Self::Explain(command) => command.run(client, output).await,
             Self::Collection(command) => command.run(client, output).await,
             Self::Commit(command) => command.run(client, output).await,

@@ -84,8 +84,16 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
         let (security, address_map) = (security.clone(), options.address_map.clone());
         let admin = AdminClient::new(security, address_map, options.timeout);
         let (node_address, handle) = (config.get_node_address().address, handle.clone());
+        let activity_handle = handle.clone();
+        let request_activity = move |query| activity_handle.clone().list_activity(query);
         let request_status = move || handle.clone().get_status();
-        jovial_console::start_console(address, &node_address, admin, request_status)?;
+        jovial_console::start_console(
+            address,
+            &node_address,
+            admin,
+            request_status,
+            request_activity,
+        )?;
     }
     runtime::block_on(async {
         let stop = runtime::catch_server_signals()?;
