@@ -1,5 +1,7 @@
 # The balancer
 
+[hot-tenants.md](hot-tenants.md) has since replaced the measure of load and the rules for splits.
+
 ## Problem
 
 Nodes come and go and tenants grow, and no person may have to place anything. A balancer that acts on
