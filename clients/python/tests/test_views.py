@@ -1,4 +1,4 @@
-"""Replicas, custom plans and replacements of views."""
+"""Replicas, custom plans, replacements and cascading drops of views."""
 
 import dataclasses
 from pathlib import Path
@@ -83,3 +83,43 @@ def test_limit_tenant_to_own_views(tenant_client: jovial.Client) -> None:
             tenant_client.replace_view(name, op="sum", inputs=[source])
     tenant_client.replace_view("own/view", op="sum", inputs=["own/view-input"])
     assert [view.op for view in tenant_client.list_views()] == ["sum"]
+
+
+def test_drop_input_only_with_its_views(
+    client: jovial.Client, cluster: Cluster, table: str
+) -> None:
+    tenant = table.partition("/")[0]
+    other, first, second, kept = (f"{tenant}/{it}" for it in ("other", "first", "second", "kept"))
+    client.create_collections(other)
+    for name, inputs in [(first, [table]), (second, [first, other]), (kept, [other])]:
+        client.create_view(name, cluster="c1", op="union", inputs=inputs)
+    for names, reader in [([table], first), ([table, first], second), ([first], second)]:
+        with pytest.raises(jovial.ConflictError, match=reader):
+            client.drop_collections(*names)
+    assert len(client.list_collections(tenant)) == 5
+
+    assert client.drop_collections(table, cascade=True) == [first, second]
+    assert [it.name for it in client.list_collections(tenant)] == [kept, other]
+    client.create_collections(table)
+    client.create_view(first, cluster="c1", op="union", inputs=[table])
+    client.replace_view(kept, op="union", inputs=[table])
+    client.drop_collections(other)
+    lines = cluster.run_command("collection", "drop", table, kept, "--cascade")
+    assert [line["name"] for line in lines] == [table, kept, first]
+    assert client.list_collections(tenant) == []
+
+
+def test_never_cascade_to_view_of_another_tenant(
+    secure_cluster: Cluster, tenant_client: jovial.Client
+) -> None:
+    tenant_client.create_collections("own/shared")
+    tenant_client.create_view("own/copy", cluster="c1", op="union", inputs=["own/shared"])
+    directory = secure_cluster.directory / "tls/operator"
+    with jovial.Client(secure_cluster.sessions, tls_directory=directory) as operator:
+        operator.create_view("other/secret", cluster="c1", op="union", inputs=["own/copy"])
+        with pytest.raises(jovial.ConflictError, match="another tenant") as error:
+            tenant_client.drop_collections("own/shared", cascade=True)
+        assert "secret" not in str(error.value)
+        assert read_values(operator, "other/secret") == []
+        tenant_client.drop_collections("own/shared", "own/copy", force=True)
+        assert operator.list_views("other")[0].state == "failed"

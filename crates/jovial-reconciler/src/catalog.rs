@@ -1,4 +1,4 @@
-//! Creating, listing and dropping views.
+//! Creating and listing views. [`crate::drops`] drops them.
 //!
 //! A view is a source and a definition, which no transaction can change together. It exists while
 //! it has both. A creation makes the source hidden, commits the definition and publishes the source;
@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
-    Lease, ReadHold, ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
+    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
+    ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
 };
 use serde::de::DeserializeOwned;
 
@@ -23,6 +23,7 @@ use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
     get_views_table_spec, validate_cluster_name,
 };
+use crate::drops::complete_drop;
 use crate::replacement::remove_predecessor;
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
@@ -50,7 +51,7 @@ pub struct ViewSpec {
 /// computed it. Until then, and for at most 20 s, a background task holds the inputs under `lease`.
 ///
 /// A cancelled or crashed call leaves complete views, or hidden sources that a repeat replaces
-/// and [`drop_view`] removes.
+/// and [`crate::drop_view`] removes.
 pub async fn create_views(
     lease: &Lease,
     workload: &dyn Workload,
@@ -201,7 +202,7 @@ pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     Ok(records.into_iter().map(|record| record.view).collect())
 }
 
-async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
+pub(crate) async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let target = ReadTarget::key(&table, output.name.as_bytes());
     let retract = lease.read_then_write(slice::from_ref(&target), |snapshot, transaction| {
@@ -262,80 +263,6 @@ pub(crate) fn validate_plan(workload: &dyn Workload, plan: &str, input_count: us
         )));
     }
     workload.validate_plan(plan, input_count)
-}
-
-/// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
-pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
-    let client = lease.client();
-    let was_defined = repair_views(lease).await?.iter().any(|view| view.output.name == name);
-    let views = list_views(client).await?;
-    let Some(ViewDefinition { output, .. }) = views.iter().find(|view| view.output.name == name)
-    else {
-        if was_defined || drop_undefined_output(client, name).await? {
-            return Ok(());
-        }
-        return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
-    };
-    mark_definition(lease, output).await?;
-    complete_drop(lease, output).await.map_err(|error| {
-        let message = format!("the next creation or drop of a view completes the drop: {error}");
-        Error::new(ErrorKind::Indeterminate, message)
-    })
-}
-
-/// Begins the drop of the view `output`. Fails with `conflict` if another view reads it.
-async fn mark_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
-    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
-    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        let mut reader_count = 0;
-        for row in snapshot.rows(0) {
-            let record = decode_records::<DefinitionRecord>([row]).pop();
-            let Some(record) = record.filter(|record| !record.is_dropping) else { continue };
-            reader_count += usize::from(record.iter_inputs().any(|input| input.id == output.id));
-            if record.view.output == *output {
-                let marked = DefinitionRecord { is_dropping: true, ..record };
-                transaction.write(&table, row.key, row.value, -row.diff);
-                transaction.write(&table, row.key, &encode_record(&marked), 1);
-            }
-        }
-        if reader_count > 0 {
-            let name = &output.name;
-            return Err(Error::new(
-                ErrorKind::Conflict,
-                format!("drop the views that read {name:?} first: reader_count={reader_count}"),
-            ));
-        }
-        Ok(())
-    };
-    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
-}
-
-/// Drops the source of a view whose definition is marked, and retracts the definition.
-async fn complete_drop(lease: &Lease, output: &CollectionReference) -> Result<()> {
-    let client = lease.client();
-    let drop_source = async {
-        client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await
-    };
-    // Another call may have completed the drop.
-    ignore_not_found(drop_source.await)?;
-    if let Err(error) = retract_definition(lease, output).await {
-        tracing::warn!(view = output.name, %error, "leaving a dropped view's definition to a later call");
-    }
-    Ok(())
-}
-
-/// Drops the hidden source that an interrupted creation of `name` left. Returns whether it exists.
-async fn drop_undefined_output(client: &Client, name: &str) -> Result<bool> {
-    let mut outputs = client.list_hidden_collections(name.split('/').next()).await?;
-    outputs.retain(|output| output.name() == name && output.kind() == CollectionKind::Source);
-    if outputs.is_empty() {
-        return Ok(false);
-    }
-    // Only the catalog knows whether a restore owns the source, and then refuses to replace it.
-    match client.create_hidden_collections(&[CollectionSpec::source(name)]).await {
-        Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(false),
-        replacement => client.drop_collections(&replacement?).await.map(|()| true),
-    }
 }
 
 /// Returns every view, in order of name. One that is being replaced has its new definition.

@@ -19,6 +19,7 @@ mod cluster;
 mod controller;
 mod creation_hold;
 mod definition;
+mod drops;
 pub mod metrics;
 mod mirror;
 mod replacement;
@@ -30,14 +31,15 @@ mod worker;
 mod workload;
 
 pub use catalog::{
-    DefinitionHistory, ViewSpec, create_views, define_views, drop_view, ensure_table,
-    list_assignments, list_views, repair_views,
+    DefinitionHistory, ViewSpec, create_views, define_views, ensure_table, list_assignments,
+    list_views, repair_views,
 };
 pub use cluster::{ClusterStatus, list_clusters, set_replica_count};
 pub use controller::run_controller;
 pub use definition::{
     Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,
 };
+pub use drops::{DropMode, drop_collections, drop_view};
 pub use replacement::{begin_replacement, replace_view, wait_for_replacement};
 pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};

@@ -1002,7 +1002,7 @@ fn restore_a_stopped_view_as_stopped() {
     cluster.run(&["collection", "create", "acme/orders"]);
     create_view(&cluster, "acme/first", "acme/orders");
     create_view(&cluster, "acme/second", "acme/first");
-    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["collection", "drop", "--force", "acme/orders"]);
     cluster.run(&["collection", "create", "acme/orders"]);
     cluster.run(&["backup", &files.get_path("backup")]);
     for _ in 0..2 {
@@ -1019,7 +1019,7 @@ fn refuse_to_skip_a_collection_with_another_retention_or_a_dropped_input() {
     create_view(&cluster, "acme/all", "acme/orders");
     cluster.run(&["backup", &files.get_path("backup")]);
     let restore = ["restore", &files.get_path("backup")];
-    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["collection", "drop", "--force", "acme/orders"]);
     let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
     assert!(message.contains("inputs are dropped"), "{message}");
     cluster.run(&["view", "drop", "acme/all"]);
@@ -1315,7 +1315,7 @@ fn refuse_to_rename_a_collection_to_another_input_of_a_view() {
     cluster.run(&["collection", "create", "staging/orders"]);
     create_view(&cluster, "acme/orders", "staging/orders");
     cluster.run(&["backup", &running]);
-    cluster.run(&["collection", "drop", "staging/orders"]);
+    cluster.run(&["collection", "drop", "--force", "staging/orders"]);
     cluster.run(&["backup", &stopped]);
     let restore = ["restore", &running, "--tenant", "acme", "--as", "staging"];
     let message = cluster.run_with_input(&restore, "").expect_error("invalid");
@@ -1358,7 +1358,7 @@ fn retract_the_definitions_of_dropped_views_in_a_restore() {
     }
     create_view(&cluster, "acme/all", "acme/orders");
     cluster.run(&["backup", &backup]);
-    cluster.run(&["collection", "drop", "acme/all", "acme/orders"]);
+    cluster.run(&["collection", "drop", "--force", "acme/all", "acme/orders"]);
     cluster.run(&["restore", &backup]);
     assert_eq!(["system/views", "acme/_imports"].map(|name| count_rows(&cluster, name)), [1, 2]);
     for table in tables {

@@ -214,7 +214,8 @@ fn list_views_and_their_problems() {
     let _controller = cluster.spawn(&["controller", "--cluster", "c2"]);
     wait_for_problem("cluster c2, with view a/view, has no live worker");
     let _worker = cluster.spawn(&["worker", "--cluster", "c2"]);
-    cluster.run(&["collection", "drop", "a/input"]);
+    cluster.run_with_input(&["collection", "drop", "a/input"], "").expect_error("conflict");
+    cluster.run(&["collection", "drop", "--force", "a/input"]);
     wait_for_problem("view a/view has stopped, because a/input was dropped");
 }
 

@@ -490,7 +490,7 @@ async fn look_up_tenant_and_collection_and_name_failed_view_in_browser() {
     cluster.run(&[&["collection", "create"], &names[..]].concat());
     cluster.run(&["tenant", "set-quota", "acme", "--storage", "2MiB"]);
     cluster.run(&["view", "create", "acme/v", "--cluster=c1", "--op=count", "--input=acme/input"]);
-    cluster.run(&["collection", "drop", "acme/input"]);
+    cluster.run(&["collection", "drop", "--force", "acme/input"]);
     let hold = cluster.spawn(&["hold", "acquire", names[0], names[1], MARKUP_NAME]);
     hold.read_line();
     wait_for_body(&address, "/api/overview", "acme/input was dropped").await;

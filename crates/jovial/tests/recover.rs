@@ -788,7 +788,7 @@ fn compare_a_table_in_a_repeated_restore_after_a_recovery_has_lost_its_rows() {
     let intact = cluster.run(&["collection", "show", "acme/items"])[0]["partition"].to_string();
     cluster.run(&["collection", "create", "system/restores"]);
     cluster.run(&["collection", "move", "system/restores", "--to", &intact]);
-    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["collection", "drop", "--force", "acme/orders"]);
     (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster.nodes[voters[0]].kill();
     // The view lacks its input, so `system/restores` keeps the row of the table.

@@ -598,7 +598,10 @@ async fn read_dropped_table_at_its_held_timestamp() {
     let names = vec!["t/table".to_owned()];
     let request = api::AcquireHoldRequest { collections: names.clone(), ..Default::default() };
     let timestamp = Some(session.acquire_hold(request).await.unwrap().into_inner().timestamp);
-    session.drop_collections(api::DropCollectionsRequest { names }).await.unwrap();
+    session
+        .drop_collections(api::DropCollectionsRequest { names, ..Default::default() })
+        .await
+        .unwrap();
     let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
     let result = session.read(api::ReadRequest { targets, timestamp, ..Default::default() }).await;
     let code = result.as_ref().err().map(|status| format!("{:?}", status.code()));

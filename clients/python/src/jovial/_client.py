@@ -441,9 +441,15 @@ class Client:
         for name in names if kind == "source" else ():
             self._offset_versions.record_source(name)
 
-    def drop_collections(self, *names: str) -> None:
-        request = api.DropCollectionsRequest(names=names)
-        self._connection.mutate(request, api.DropCollectionsResponse)
+    def drop_collections(
+        self, *names: str, cascade: bool = False, force: bool = False
+    ) -> list[str]:
+        """Drops collections. Raises `ConflictError` while a view reads one of them.
+
+        `cascade` drops the dependent views too, and returns their names. `force` lets them fail.
+        """
+        request = api.DropCollectionsRequest(names=names, cascade=cascade, force=force)
+        return list(self._connection.mutate(request, api.DropCollectionsResponse).views)
 
     def list_collections(self, tenant: str = "") -> list[Collection]:
         """Lists the collections of `tenant`, or of every tenant that the credential may see."""

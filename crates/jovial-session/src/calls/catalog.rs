@@ -5,11 +5,12 @@ use std::time::Duration;
 use jovial_api as api;
 use jovial_client::limits::MAX_METADATA_BYTES;
 use jovial_client::{CollectionKind, CollectionSpec, Error, Result};
+use jovial_reconciler::{DropMode, drop_collections};
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
 use crate::limits::{MAX_CHANGED_COLLECTIONS, SMALL_RESPONSE_BYTES};
-use crate::session::Session;
+use crate::session::{Session, translate_fenced};
 
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
@@ -43,13 +44,27 @@ impl Session {
         caller: &Caller,
         request: api::DropCollectionsRequest,
     ) -> Result<api::DropCollectionsResponse> {
+        let mode = match (request.cascade, request.force) {
+            (true, true) => {
+                return Err(Error::invalid("a drop has either cascade or force, not both"));
+            }
+            (true, false) => DropMode::Cascade,
+            (false, true) => DropMode::Force,
+            (false, false) => DropMode::Restrict,
+        };
         check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
         let permit = self.take_name_memory(caller, &request.names)?;
         let collections = self.resolve_current_collections(caller, &request.names).await?;
-        let client = self.client.clone();
-        let remove = async move { client.drop_collections(&collections).await };
-        self.run_to_completion(caller, permit, remove).await?;
-        Ok(api::DropCollectionsResponse {})
+        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        let (client, owner) = (self.client.clone(), caller.clone());
+        let remove = async move {
+            let (_slot, is_authorized) =
+                (slot, |name: &str| owner.authorize_collection(name).is_ok());
+            drop_collections(&client, &collections, mode, is_authorized).await
+        };
+        let views =
+            self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
+        Ok(api::DropCollectionsResponse { views })
     }
 
     pub async fn list_collections(

@@ -613,9 +613,8 @@ async fn restore_the_future_gaps_of_a_source_and_keep_stopped_views_stopped() {
         assert_eq!(cluster.read_keys(view), ["row"]);
     }
     wait_for_coverage(&backup, client.get_timestamp().await.unwrap().0);
-    for verb in ["drop", "create"] {
-        cluster.run(&["collection", verb, "t/input", "other/input"]);
-    }
+    cluster.run(&["collection", "drop", "--force", "t/input", "other/input"]);
+    cluster.run(&["collection", "create", "t/input", "other/input"]);
     let last = cluster.commit_row("other/kept", "second", "");
     wait_for_coverage(&backup, last);
     restore_tenant(&cluster, &location, last, "copy").expect_success();

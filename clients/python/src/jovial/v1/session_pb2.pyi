@@ -568,14 +568,20 @@ class CreateCollectionsResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class DropCollectionsRequest(_message.Message):
-    __slots__ = ("names",)
+    __slots__ = ("names", "cascade", "force")
     NAMES_FIELD_NUMBER: _ClassVar[int]
+    CASCADE_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     names: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, names: _Optional[_Iterable[str]] = ...) -> None: ...
+    cascade: bool
+    force: bool
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., cascade: _Optional[bool] = ..., force: _Optional[bool] = ...) -> None: ...
 
 class DropCollectionsResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("views",)
+    VIEWS_FIELD_NUMBER: _ClassVar[int]
+    views: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, views: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ListCollectionsRequest(_message.Message):
     __slots__ = ("tenant",)

@@ -10,7 +10,7 @@ use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, CollectionSpec, Error,
     ErrorKind, GroupId, Timestamp,
 };
-use jovial_services::list_views;
+use jovial_services::{DropMode, drop_collections, list_views};
 use serde::Serialize;
 use serde_json::json;
 
@@ -51,6 +51,12 @@ pub enum Command {
     Drop {
         #[arg(required = true, value_name = "TENANT/NAME")]
         names: Vec<String>,
+        /// Also drop the views that depend on them
+        #[arg(long)]
+        cascade: bool,
+        /// Drop them although views read them, which then fail
+        #[arg(long, conflicts_with = "cascade")]
+        force: bool,
     },
     /// Remove every row of tables, in one transaction
     Truncate {
@@ -153,14 +159,18 @@ impl Command {
                 print_summaries(&collections, &list_view_ids(client, &collections).await, output)?
             }
             Self::Show { names } => show_collections(client, &names, output).await?,
-            Self::Drop { names } => {
+            Self::Drop { names, cascade, force } => {
+                let mode = match (cascade, force) {
+                    (true, _) => DropMode::Cascade,
+                    (_, true) => DropMode::Force,
+                    _ => DropMode::Restrict,
+                };
                 let collections = resolve_droppable(client, &names).await?;
-                client.drop_collections(&collections).await?;
-                for collection in collections {
-                    output.print(
-                        &json!({"name": collection.name(), "dropped": true}),
-                        format_args!("dropped {collection}"),
-                    )?;
+                let views = drop_collections(client, &collections, mode, |_| true).await?;
+                let views = views.iter().map(String::as_str);
+                for name in collections.iter().map(Collection::name).chain(views) {
+                    let record = json!({"name": name, "dropped": true});
+                    output.print(&record, format_args!("dropped {name}"))?;
                 }
             }
             Self::Truncate { names } => {
