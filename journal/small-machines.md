@@ -310,3 +310,6 @@ On a second set of machines, the settings took turns every 4 s within one run. F
 - **Wrong guess: that the rounds make most of the gap.** On 12 nodes shorter rounds gained nothing, since the hypervisor then took more.
   The p99 follows the stolen time, and the skeleton itself had 70 on one set of machines and 110 on the other.
 - Hubs cost 4 ms on 12 nodes and saved nothing there. They stay, since they are meant for 48.
+
+**Question for 48 machines.** `growth.toml` does not fit one machine, and its largest tenant and its links between 16 cells exist at no smaller size. With balancing by CPU time,
+read replicas and the new failure detectors, does it hold through its burst, and what binds: a few leaders, the hubs, or every node's packets? The same build runs on 12 first.
