@@ -313,3 +313,11 @@ On a second set of machines, the settings took turns every 4 s within one run. F
 
 **Question for 48 machines.** `growth.toml` does not fit one machine, and its largest tenant and its links between 16 cells exist at no smaller size. With balancing by CPU time,
 read replicas and the new failure detectors, does it hold through its burst, and what binds: a few leaders, the hubs, or every node's packets? The same build runs on 12 first.
+
+| Run, at `587211ee` | Result |
+|---|---|
+| A quarter on 12 nodes | The seconds' p99 was 85 to 167 ms, with a median of 110. The burst was carried in full, at 0.8 to 1.9 s |
+| `growth.toml` on 48 nodes | **It collapsed before the burst.** The slowest commit took 0.7 s in the warm-up, 5 s at its end and 25 s half a minute later. The history was not checked |
+
+The three nodes of the largest tenant's partition saturated. Its six read replicas refused their snapshots, which the leader sent again every 5 s,
+and its leadership rotated among the three. All other tenants' goodput fell with it.
