@@ -88,6 +88,13 @@ impl PeerMessage {
         }
     }
 
+    /// Checks the log entries in a message for the data plane, which then need not. It has no other effect.
+    pub fn validate_partition_entries(&mut self) {
+        if let Self::Replica(message) = self {
+            message.validate_entries(crate::partition::PAYLOAD_VALIDATOR);
+        }
+    }
+
     /// Returns the message inside an envelope, or else this one.
     pub fn get_contents(&self) -> &Self {
         match self {

@@ -61,6 +61,8 @@ pub(crate) struct Metrics {
     pub working_bytes: AtomicU64,
     pub replica_capacity_bytes: AtomicU64,
     pub has_backlog: AtomicBool,
+    /// See [`Engine::set_memtable_scale`]. 0 counts as 1.
+    pub memtable_scale: AtomicU64,
     pub free_disk_bytes: AtomicU64,
     /// The input that each running compaction may consume.
     pub compaction_bytes_per_sec: AtomicU64,
@@ -71,6 +73,10 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub fn get_memtable_scale(&self) -> u64 {
+        self.memtable_scale.load(Relaxed).max(1)
+    }
+
     pub fn is_disk_nearly_full(&self) -> bool {
         *self.disk_level.read() != DiskLevel::Normal
     }
@@ -317,6 +323,11 @@ impl Engine {
             statistics.ingested_bytes += state.ingested_bytes;
         }
         statistics
+    }
+
+    /// Lets the memtables take `scale` times their share of [`Options::memory_limit_bytes`].
+    pub fn set_memtable_scale(&self, scale: u64) {
+        self.shared.metrics.memtable_scale.store(scale, Relaxed);
     }
 
     /// Returns the size without garbage of each collection of `group` for which `get_priority`

@@ -147,7 +147,8 @@ impl Scheduler {
 
     fn update_pressure(&self, usage: &Usage, space: DiskSpace) {
         let (metrics, tuning) = (&self.shared.metrics, &self.shared.store.tuning);
-        let has_backlog = usage.memtable_bytes >= tuning.memtable_limit_bytes
+        let has_backlog = usage.memtable_bytes
+            >= metrics.get_memtable_scale() * tuning.memtable_limit_bytes
             || usage.max_file_count >= MAX_FILE_COUNT;
         metrics.has_backlog.store(has_backlog, Relaxed);
         metrics.free_disk_bytes.store(space.free_bytes, Relaxed);
@@ -195,11 +196,12 @@ impl Scheduler {
 
     /// Requests checkpoints of the largest memtables, which also staggers the flushes.
     fn relieve_memory(&mut self, now: Instant, mut memtables: Vec<(u64, GroupId)>) {
-        let tuning = &self.shared.store.tuning;
+        let (tuning, scale) = (&self.shared.store.tuning, self.shared.metrics.get_memtable_scale());
         let mut total_bytes: u64 = memtables.iter().map(|(byte_count, _)| byte_count).sum();
         memtables.sort_unstable();
         while let Some((byte_count, group)) = memtables.pop_if(|(byte_count, _)| {
-            total_bytes >= tuning.flush_total_bytes || *byte_count >= tuning.flush_group_bytes
+            total_bytes >= scale * tuning.flush_total_bytes
+                || *byte_count >= scale * tuning.flush_group_bytes
         }) {
             total_bytes -= byte_count;
             let history = self.groups.get_mut(&group).expect("the group was just measured");

@@ -10,6 +10,9 @@ use jovial_proto::control::NodeAddress;
 use serde::Deserialize;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+/// Heavy writes raise the default memory limit by its minimum for this many cores.
+const CORES_PER_BUFFER_SCALE: usize = 8;
+const MAX_BUFFER_SCALE: u64 = 4;
 const MIN_DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 
 /// The keys of a configuration file, which are also the options of `jovial store`.
@@ -33,7 +36,7 @@ pub struct StoreConfig {
     pub marker_dir: PathBuf,
     /// The resident memory of the process. Caches, memtables, Raft logs, requests, responses and
     /// collections have at most a share each, and logs and memtables give way near the limit.
-    /// The default is 1 GiB, and grows with the collections and holds.
+    /// The default is 1 GiB, and grows with the collections and holds, and under heavy writes.
     pub memory_limit: Option<ByteSize>,
     /// The memory of the machine or the container, of which the default limit takes at most three quarters.
     #[serde(skip)]
@@ -93,6 +96,15 @@ impl StoreConfig {
         let min_bytes = self.memory_limit.unwrap_or(MIN_DEFAULT_MEMORY_LIMIT).0;
         let max_bytes = self.memory_limit.map_or(self.available_memory_bytes / 4 * 3, |it| it.0);
         min_bytes..=max_bytes.max(min_bytes)
+    }
+
+    /// Returns the highest multiple of the least memory limit that heavy writes raise it to, together with the
+    /// logs and the memtables. That is at most a quarter of the machine's memory.
+    pub(crate) fn get_max_buffer_scale(&self, core_count: usize) -> u64 {
+        let range = self.get_memory_limit_range();
+        let max_bytes = *range.end().min(&(self.available_memory_bytes / 4));
+        let scale = (max_bytes / range.start()).min((core_count / CORES_PER_BUFFER_SCALE) as u64);
+        scale.clamp(1, MAX_BUFFER_SCALE)
     }
 
     /// Returns `1 / divisor` of the least memory limit, in bytes.

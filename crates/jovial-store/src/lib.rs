@@ -9,6 +9,7 @@
 //! | `link` | Decoding the data plane's messages from other nodes |
 //! | `log` | The write-ahead log of both planes |
 //! | `output` | Encoding and writing the data plane's messages and responses |
+//! | `partition` | Applying log entries, together with a busy `data` thread |
 //! | `frontier` | Frontier fan-out |
 //! | `read`, `scan` | Reads that may need the disk |
 //!

@@ -122,7 +122,7 @@ impl Member {
             ));
         })?;
         tokio::spawn(measure_load(member.clone(), node.counters.clone()));
-        tokio::spawn(monitor_memory(member.planes.clone(), memory_limit_range));
+        tokio::spawn(monitor_memory(node.clone(), member.engine.clone()));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 

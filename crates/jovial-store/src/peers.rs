@@ -280,7 +280,10 @@ async fn receive_messages(
                     report_silence(false);
                 }
                 while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
-                    if let Some((plane, message)) = frame {
+                    if let Some((plane, mut message)) = frame {
+                        if plane == PlaneKind::Data {
+                            message.validate_partition_entries();
+                        }
                         mailboxes.send_input(plane, Input::Peer { from, message });
                     }
                 }

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::durable::{
-    EntryKind, GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState, RestoredState,
-    Trust,
+    GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState, RestoredState, Trust,
 };
 use super::group::Replica;
 use super::interface::{
@@ -141,17 +140,10 @@ impl ReplicaHost {
         Self { validator: Some(validator), ..self }
     }
 
-    fn is_valid(&self, message: &GroupMessage) -> bool {
-        let has_valid_commands = match (&message.body, self.validator) {
-            (Body::Append(append), Some(validator)) => {
-                let mut commands = append.entries.iter().filter(|it| it.kind == EntryKind::Command);
-                commands.all(|entry| (validator.is_command_valid)(message.group, &entry.data))
-            }
-            _ => true,
-        };
+    fn is_valid(&self, message: &GroupMessage, has_valid_entries: bool) -> bool {
         PlaneKind::for_group(message.group) == self.plane
             && message.is_well_formed()
-            && has_valid_commands
+            && (has_valid_entries || self.validator.is_none_or(|it| message.has_valid_entries(it)))
     }
 
     fn insert_replica(&mut self, mut replica: Replica) {
@@ -219,8 +211,9 @@ impl ReplicaHost {
         if !message.is_split {
             self.node_state.record_message(from, &message);
         }
+        let has_valid_entries = message.has_valid_entries;
         for message in message.messages {
-            if !self.is_valid(&message) {
+            if !self.is_valid(&message, has_valid_entries) {
                 tracing::warn!(group = %message.group, %from, "ignored a malformed replica message");
                 continue;
             }
@@ -465,9 +458,10 @@ impl ReplicaHost {
         self.log_bytes > target_bytes || self.sync_queue.unsynced_bytes() > target_bytes / 8 * 3
     }
 
-    /// Sets the resident memory of the process, as a share of its limit.
-    pub fn set_memory_percent(&mut self, memory_percent: u8) {
-        self.log_budget.memory_percent = memory_percent;
+    /// Sets the resident memory of the process, as a share of its limit, and the multiple of
+    /// `NodeConfig::log_memory_bytes` that the logs may take.
+    pub fn set_memory_usage(&mut self, memory_percent: u8, log_scale: usize) {
+        (self.log_budget.memory_percent, self.log_budget.scale) = (memory_percent, log_scale);
     }
 
     /// Returns whether the log of `group` must wait for a sync, or for a checkpoint because the logs exceed `limit_bytes`.

@@ -4,6 +4,7 @@ use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
+use super::interface::PayloadValidator;
 use super::membership::Membership;
 use super::speed::Speed;
 use crate::storage::DiskLevel;
@@ -42,11 +43,19 @@ pub struct ReplicaMessage {
     /// It has one append, and may have waited in a queue. So the fields above say nothing.
     pub(super) is_split: bool,
     pub(super) messages: Vec<GroupMessage>,
+    /// Set by the recipient's [`Self::validate_entries`].
+    #[serde(skip)]
+    pub(super) has_valid_entries: bool,
 }
 
 impl ReplicaMessage {
     pub fn is_split(&self) -> bool {
         self.is_split
+    }
+
+    /// Does the recipient's check of the entries ahead of it, which a driver may do on another thread.
+    pub fn validate_entries(&mut self, validator: PayloadValidator) {
+        self.has_valid_entries = self.messages.iter().all(|it| it.has_valid_entries(validator));
     }
 
     fn iter_appends(&self) -> impl Iterator<Item = (GroupId, &Append)> {
@@ -207,6 +216,13 @@ pub enum Body {
 }
 
 impl GroupMessage {
+    /// Returns whether the group's state machine can decode each command in it.
+    pub fn has_valid_entries(&self, validator: PayloadValidator) -> bool {
+        let Body::Append(append) = &self.body else { return true };
+        let mut commands = append.entries.iter().filter(|it| it.kind == EntryKind::Command);
+        commands.all(|entry| (validator.is_command_valid)(self.group, &entry.data))
+    }
+
     /// Returns whether a correct replica could have sent the message, as far as the message alone shows.
     pub fn is_well_formed(&self) -> bool {
         let is_past = |position: Position| position.is_valid() && position.term <= self.term;

@@ -378,6 +378,7 @@ impl NodeState {
         };
         let sent_micros = self.now.as_micros() as u64;
         let mut message = ReplicaMessage {
+            has_valid_entries: false,
             health,
             disk_level: self.disk_level,
             speed: self.speed.speed(),
