@@ -28,3 +28,24 @@ Those take the exclusive handle, which fences the shared generation.
 | The order of revisions | None. The row says which is wanted | Rising ones. A cancellation that loses the race would have needed a third definition and another hydration |
 | When the difference is staged | Before the old replicas are fenced, without timestamps | After it, which stalls the view for a scan of its output. Catching up first and keeping the snapshot can deadlock: a dataflow waits for the memory of its own output |
 | An old definition that is behind | The call waits for it to reach the present, or changes nothing | Starting anyway. The new inputs may be compacted there, which leaves a gap and ends the listeners |
+
+## Measurements
+
+`jovial-services-bench replicas` on an idle 32-core machine, with a union of 750 MB. The figures are the longest waits for the view after a commit, in ms.
+
+| Event | One replica | Two replicas, three runs |
+|---|---|---|
+| None | 29 | 24, 7, 5 |
+| SIGKILL | 10,375 | 7, 4, 7 |
+| SIGSTOP | 10,787 | 7, 6, 4 |
+| SIGTERM | 5 | 8, 7, 5 |
+| Replacement | 21 | 26, 37, 26 |
+
+So the drain alone removes the stall of SIGTERM, and the second replica those of the other two. The rejected options were not built, and the cost of a second replica
+under many views was not measured.
+
+## Wrong guesses
+
+- The order in which replicas move to a joining worker seemed not to matter. A worker that replaces a crashed one joins before the old lease ends, so it got the failed
+  views first, and they took the memory of a healthy one. The old placement had passed that test by the order of the names. Failed replicas now move last.
+- A storage quota refuses a staged difference as `overloaded`, not as `invalid`. So such a replacement waits instead of failing.
