@@ -36,14 +36,14 @@ go account for about 1,100 handshakes in that time.
 
 The backoff of renewals was not measured by itself.
 
-In virtual time, a commit leaves a frozen zone within 70 ms, with no dial. With every answer of every node delayed at random by up to 0.1, 0.5 or 2 s, under 5% of
-the commits are sent twice.
+In virtual time, a commit leaves a frozen node within 70 ms and a frozen zone within 100 ms, with no dial. With every answer of every node delayed independently by up to
+0.1, 0.5 or 2 s, at most 0.1%, 2.4% and 10% of the commits were sent twice in 150 runs. The mean of the last is 4%.
 
 ## Rejected
 
 | Option | Why |
 |---|---|
 | A budget of dials | It also delays a real failover, and retries of a dead node use it up |
-| A service timeout of at most 1 s | With delays of up to 2 s, chance supplied witnesses, and 5.7% of the commits were sent twice. It now adapts up to 8 s |
+| A service timeout of at most 1 s | Longer delays would find a witness by chance. It adapts up to 8 s. The gain is below the spread of the runs above |
 | One timeout for all of a client's nodes | One slow node would raise it for the others |
 | One connection for renewals, or two gateways | The standby is the witness, and without one a suspicion needs a handshake. After an outage, standbys now reconnect later than the first connection |

@@ -120,7 +120,7 @@ impl Probe {
     /// Returns whether this node shows that a `delay` at another, late from `since`, is that node's own.
     fn is_witness(&self, since: Instant, delay: Duration) -> bool {
         let own_delay = self.answer_delay.max(self.lateness.map_or(Duration::ZERO, |it| it.1));
-        self.answered_at >= Some(since) && delay > self.timeout.max(own_delay * DELAY_RATIO)
+        self.answered_at >= Some(since) && delay >= self.timeout.max(own_delay * DELAY_RATIO)
     }
 }
 

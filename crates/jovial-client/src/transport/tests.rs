@@ -43,10 +43,13 @@ struct MockGateways {
     /// If set, every answer of every node is delayed by a random time up to this.
     max_queue_delay: Arc<Mutex<Duration>>,
     dial_count: Arc<AtomicUsize>,
+    /// That of the client's random choices.
+    seed: u64,
 }
 
 impl MockGateways {
     async fn connect_router(&self) -> Arc<Router> {
+        crate::random::seed_current_thread(self.seed);
         let mut config = ClientConfig::new(["node-1:1"]);
         config.connector = Arc::new(self.clone());
         let router = Router::new(config, Purpose::Client, Handle::current());
@@ -171,8 +174,9 @@ async fn run_commit(
 }
 
 /// Returns nodes that delay no commit by themselves, and a router that has settled on its gateways.
-async fn connect_to_prompt_nodes() -> (MockGateways, Arc<Router>) {
-    let gateways = MockGateways { stalled_node: Arc::new(NodeId(0).into()), ..Default::default() };
+async fn connect_to_prompt_nodes(seed: u64) -> (MockGateways, Arc<Router>) {
+    let gateways =
+        MockGateways { stalled_node: Arc::new(NodeId(0).into()), seed, ..Default::default() };
     let router = gateways.connect_router().await;
     gateways.dial_count.store(0, Ordering::Relaxed);
     (gateways, router)
@@ -190,20 +194,25 @@ async fn run_commits(router: &Arc<Router>, duration: Duration) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leave_frozen_zone_within_70_ms_without_dial() {
-    for zone in 0..3 {
-        let (gateways, router) = connect_to_prompt_nodes().await;
-        let nodes = (1..=NODE_COUNT).filter(|id| id % 3 == zone).map(NodeId);
-        gateways.freeze_nodes(nodes, Duration::from_secs(60));
-        let latency = run_commits(&router, Duration::from_secs(2)).await;
-        assert!(latency < Duration::from_millis(70), "zone={zone}, latency={latency:?}");
-        assert_eq!(gateways.dial_count.load(Ordering::Relaxed), 0);
+async fn leave_frozen_node_or_zone_without_dial() {
+    for (seed, index) in (0..8).flat_map(|seed| (0..3).map(move |index| (seed, index))) {
+        // In a frozen zone, a call may first move to the other frozen gateway.
+        for (is_zone, max_latency_ms) in [(false, 70), (true, 100)] {
+            let (gateways, router) = connect_to_prompt_nodes(seed).await;
+            let NodeId(frozen) = router.list_gateways()[index].node;
+            let is_frozen = |id: &u32| *id == frozen || is_zone && id % 3 == frozen % 3;
+            let nodes = (1..=NODE_COUNT).filter(is_frozen).map(NodeId);
+            gateways.freeze_nodes(nodes, Duration::from_secs(60));
+            let latency = run_commits(&router, Duration::from_secs(2)).await;
+            assert!(latency.as_millis() < max_latency_ms, "seed={seed}, latency={latency:?}");
+            assert_eq!(gateways.dial_count.load(Ordering::Relaxed), 0);
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn find_only_node_that_is_not_frozen() {
-    let (gateways, router) = connect_to_prompt_nodes().await;
+    let (gateways, router) = connect_to_prompt_nodes(0).await;
     let is_gateway = |node: &NodeId| router.list_gateways().iter().any(|it| it.node == *node);
     let nodes = || (1..=NODE_COUNT).map(NodeId);
     let live_node = nodes().find(|node| !is_gateway(node)).unwrap();
@@ -213,7 +222,7 @@ async fn find_only_node_that_is_not_frozen() {
 
 #[tokio::test(start_paused = true)]
 async fn dial_once_at_most_while_all_nodes_stall() {
-    let (gateways, router) = connect_to_prompt_nodes().await;
+    let (gateways, router) = connect_to_prompt_nodes(0).await;
     gateways.freeze_nodes((1..=NODE_COUNT).map(NodeId), Duration::from_secs(3));
     run_commits(&router, Duration::from_secs(10)).await;
     let dial_count = gateways.dial_count.load(Ordering::Relaxed);
@@ -223,14 +232,14 @@ async fn dial_once_at_most_while_all_nodes_stall() {
 
 #[tokio::test(start_paused = true)]
 async fn keep_gateways_while_all_nodes_queue() {
-    for max_delay_ms in [100, 500, 2000] {
-        let (gateways, router) = connect_to_prompt_nodes().await;
+    for (max_delay_ms, max_send_count) in [(100, 1212), (500, 1260), (2000, 1380)] {
+        let (gateways, router) = connect_to_prompt_nodes(0).await;
         *gateways.max_queue_delay.lock() = Duration::from_millis(max_delay_ms);
         run_commits(&router, Duration::from_secs(60)).await;
         let dial_count = gateways.dial_count.load(Ordering::Relaxed);
         let send_count = gateways.timeouts_ms.lock().len();
         assert!(
-            dial_count <= 1 && send_count <= 1260,
+            dial_count <= 1 && send_count <= max_send_count,
             "max_delay_ms={max_delay_ms}: {dial_count} dials, {send_count} sends of 1200 commits"
         );
     }
