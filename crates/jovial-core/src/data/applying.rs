@@ -77,6 +77,9 @@ pub fn get_attempt(command: &Command) -> Option<(TransactionId, &[GroupId])> {
         Command::Transaction(transaction) => (transaction.id(), &transaction.participants[..]),
         Command::Mutate(attempt, _) => (attempt.into(), &[][..]),
         Command::ForceVote { id, .. } | Command::RefuseVote { id, .. } => (*id, &[][..]),
+        Command::MutateEach(members) => {
+            (TransactionId::from_members(members.iter().map(|(attempt, _)| attempt))?, &[][..])
+        }
         _ => return None,
     })
 }
@@ -94,12 +97,19 @@ impl DataPlane {
             Applied::Outcome(Err(Rejection::Forgotten))
             | Applied::Vote(Vote::No(Rejection::Forgotten)) => {}
             Applied::Outcome(result) => {
-                if let Some((gateway, request_id)) = self.watches.remove(&(partition, id)) {
-                    let result = result.clone().map(DataResponse::Outcome);
-                    let reply =
-                        Outgoing::Message(gateway, DataMessage::Reply { request_id, result });
-                    self.outbox.send_when_published(now, closed, reply);
-                }
+                let build_result = || Some(result.clone().map(DataResponse::Outcome));
+                self.answer_watcher(now, (partition, closed), id, build_result)
+            }
+            Applied::Each(results) => {
+                let get_outcome = |applied: &Applied| match applied {
+                    Applied::Outcome(Err(Rejection::Forgotten)) => None,
+                    Applied::Outcome(result) => Some(result.clone()),
+                    _ => None,
+                };
+                self.answer_watcher(now, (partition, closed), id, || {
+                    let outcomes: Option<_> = results.iter().map(get_outcome).collect();
+                    outcomes.map(|outcomes| Ok(DataResponse::Outcomes(outcomes)))
+                })
             }
             Applied::Vote(vote) => {
                 self.record_vote(now, (partition, id), vote, participants);
@@ -113,7 +123,23 @@ impl DataPlane {
                     self.outbox.send_when_published(now, closed, Outgoing::Message(node, message));
                 }
             }
-            Applied::Blocked | Applied::Done | Applied::Each(_) => {}
+            Applied::Blocked | Applied::Done => {}
+        }
+    }
+
+    /// Replies to the gateway that watches `id`. If `build_result` returns `None`, only the leader replies.
+    fn answer_watcher(
+        &mut self,
+        now: Monotonic,
+        (partition, closed): (GroupId, Timestamp),
+        id: TransactionId,
+        build_result: impl FnOnce() -> Option<Result<DataResponse, Rejection>>,
+    ) {
+        if let Some((gateway, request_id)) = self.watches.remove(&(partition, id))
+            && let Some(result) = build_result()
+        {
+            let reply = Outgoing::Message(gateway, DataMessage::Reply { request_id, result });
+            self.outbox.send_when_published(now, closed, reply);
         }
     }
 

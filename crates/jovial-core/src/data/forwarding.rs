@@ -58,10 +58,17 @@ impl ForwardedRequests {
 
 /// Returns the attempt of `request`, if every replica learns its result from the log.
 fn get_logged_attempt(request: &DataRequest) -> Option<TransactionId> {
+    let is_logged = |it: &Mutation| !matches!(it, Mutation::DowngradeHoldsUnlogged { .. });
     match request {
-        DataRequest::Mutate { mutation: Mutation::DowngradeHoldsUnlogged { .. }, .. } => None,
         DataRequest::Commit { attempt, parts } => Some(TransactionId::from_commit(attempt, parts)),
-        DataRequest::Mutate { attempt, .. } => Some(attempt.into()),
+        DataRequest::Mutate { attempt, mutation, .. } if is_logged(mutation) => {
+            Some(attempt.into())
+        }
+        DataRequest::MutateEach { mutations, .. }
+            if mutations.iter().all(|it| is_logged(&it.1)) =>
+        {
+            TransactionId::from_members(mutations.iter().map(|(attempt, _)| attempt))
+        }
         _ => None,
     }
 }

@@ -168,6 +168,17 @@ impl TransactionId {
         Self { digest: hasher.digest(), ..attempt.into() }
     }
 
+    /// Returns an id for a `MutateEach` of exactly these `members`, or `None` if there are none.
+    pub fn from_members<'a>(members: impl Iterator<Item = &'a Attempt>) -> Option<Self> {
+        let (mut hasher, mut last) = (Xxh3Default::new(), None);
+        for id in members.map(Self::from) {
+            hasher.update(&id.lease.0.to_le_bytes());
+            hasher.update(&id.sequence.to_le_bytes());
+            last = Some(id);
+        }
+        last.map(|id| Self { digest: hasher.digest(), ..id })
+    }
+
     /// Returns the ids that have this one's lease and sequence number.
     pub(super) fn get_sequence_range(self) -> RangeInclusive<Self> {
         Self { digest: 0, ..self }..=Self { digest: u64::MAX, ..self }
