@@ -45,6 +45,8 @@ waits for an advance in flight, and at one advance a second that is 5% of them. 
 Those are single runs of 10 s on 12 shared cores, which add about 0.3 round trips to everything. On an idle 32-core machine, in three alternated runs of 12 s, all three together took
 the empty append from 2.72-2.74 / 3.61-3.70 to 1.81-1.83 / 2.76-2.80, and the p99 of an append with rows from 3.68-3.70 to 2.85-3.01.
 
+The second change alone, with [witnesses](one-round-trip.md#witnesses) beside it, took the empty append's p50 from 2.23-2.25 to 1.81-1.82 there.
+
 **Wrong guess:** the merged request was taken for the whole cause. Fixing it alone changed nothing, because the replies still waited for the slowest.
 
 The p99 of an append cannot return to 2.3 this way. A third of the appends take two round trips, and so does the advance that 4% of those wait for. A writer would have to send its append

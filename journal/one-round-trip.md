@@ -54,10 +54,59 @@ percentile of the others.
 
 ## The gateway that leads its partition
 
-It pays a second round trip, for the reports, and sets the p99. Three ideas to save it, none built:
+It pays a second round trip, for the reports, and sets the p99. The first three ideas to save it were not built:
 
 - **Stamp at once, and let followers check the stamp.** A follower whose value is above the stamp would have to turn the
   entry into a no-op, and replicas must agree on that without a second round.
 - **Treat the timeline as a participant,** and commit at the higher of the stamp and the floor. The floor is in no log, so
   recovery could not find the timestamp that was acknowledged.
 - **Enter at another zone.** The client's own zone then learns of the commit at `4d`, which is the same.
+
+### Witnesses
+
+**They are not in the product.** `experiments/round-trips/witnesses.patch` has the code, a model, a planted bug and the docs. With it, one seed of the simulator's
+`commit_on_slow_networks_with_short_timeouts_and_low_limits` waits 5.9 s for a commit, against a limit of 5 s, and 2.0 s without witnesses. There a node's links become narrow just after
+another's were. It stays the leader of partition 2 for 5.8 s, and the commits on that partition wait until it steps down. Whether witnesses cause that delay or only change the timing is not known.
+
+A fourth idea was to stamp at once and validate the stamp against the floor in the followers' acknowledgements. It fails under load. A follower hears of the request half a round trip
+after the stamp, and its value has moved on by as much, so every stamp would be too low. Stamping ahead only moves all values ahead. The timestamp has to be chosen in another zone, and
+logged there, so that recovery finds the one that was acknowledged. The `witnesses` model loses an acknowledged timestamp without that.
+
+A transaction on two partitions already does this. So the client adds an empty first part, a *witness*, on a partition that another zone leads. The store has one new rule: the first part takes the floor,
+not the lowest. The objection to that above no longer holds, since the digest in a transaction's id covers the order of its parts.
+
+| Alternative | Why not |
+|---|---|
+| The gateway adds the witness | Two sends of one attempt could get different participants, and so two commit timestamps |
+| Followers refuse an entry with a low stamp | The leader could not tell after a restart whether a failed follower had accepted it |
+| A value is published only once every leader has it | Any failure would stall all partitions until the failed node's were fenced |
+| The gateway aborts without its witness's vote | It would end the coupling below. Every other coordinator would then have to wait for the logged decision. Not built |
+
+`brief.toml` on 3 nodes with TLS, in zones 20 ms apart, on an idle 32-core machine. Each range is of three runs of 12 s, which alternated. The runs with witnesses also have the
+[answers to merged advances](advances.md#the-latency-of-an-advance).
+
+| Round trips | Without witnesses | With them |
+|---|---|---|
+| Commit p50 | 1.19-1.20 | 1.17-1.18 |
+| Commit p99 (target 1.5) | 2.27-2.29 | **1.41-1.43** |
+| Visible p99 (target 2) | 2.31-2.33 | 2.19-2.20 |
+| Rows at a listener, p50 / p99 | 1.70 / 3.33 | 1.79 / 2.85 |
+| Latest read p99 | 1.77-1.85 | 2.29-2.30 |
+| Store cores | 5.55-5.63 | 5.76-5.81 |
+
+On 12 shared cores, witnesses alone took the commit p99 from 2.88 to 2.31, and the visible p99 from 2.92 to 2.62, in one run each.
+
+**The visible p99 misses its target.** By calculation, a witnessed commit holds back its tables at the witness's leader until that has applied its vote, 1.5 round trips after the request. A commit on the same table that was
+stamped just after it then takes two. Reads of those tables wait for the decision, which is their regression. Read-then-write transactions take no witness, and are 2% of the load.
+
+With the busiest node frozen for 4 s of 10, in six runs each, in milliseconds:
+
+| | Without witnesses | With them |
+|---|---|---|
+| Longest commit during the freeze | 343-364 | 343-361 |
+| p99 of other zones' commits on other leaders, during it | 46-49 | 89-103 |
+| Bystander p99 | 154-159 | 153-170 |
+| Longest commit after the return | 164-280 | 167-231 |
+
+Commits whose witness was on the frozen node wait for its failover, until their clients suspect it. Before the faster failure detectors of the store and the client, the second row was 170, and two runs of three
+had a commit of 1 s after the return, and a p99 of 570 for latest reads. That cause was not found. A witness's leader must now also have answered its recent pings promptly.
