@@ -66,7 +66,8 @@ It pays a second round trip, for the reports, and sets the p99. The first three 
 
 **They are not in the product.** `experiments/round-trips/witnesses.patch` has the code, a model, a planted bug and the docs. With it, one seed of the simulator's
 `commit_on_slow_networks_with_short_timeouts_and_low_limits` waits 5.9 s for a commit, against a limit of 5 s, and 2.0 s without witnesses. There a node's links become narrow just after
-another's were. It stays the leader of partition 2 for 5.8 s, and the commits on that partition wait until it steps down. Whether witnesses cause that delay or only change the timing is not known.
+another's were. It stays the leader of partition 2 for 5.8 s, and the commits on that partition wait until it steps down. The mechanism is not known. In 30 more zoned seeds of that fault with timeouts of 300 ms,
+the longest waits were 6.3, 4.7 and 3.7 s with witnesses, and 3.5, 2.2 and 2.2 s without, so they probably contribute.
 
 A fourth idea was to stamp at once and validate the stamp against the floor in the followers' acknowledgements. It fails under load. A follower hears of the request half a round trip
 after the stamp, and its value has moved on by as much, so every stamp would be too low. Stamping ahead only moves all values ahead. The timestamp has to be chosen in another zone, and
