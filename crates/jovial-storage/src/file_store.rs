@@ -251,9 +251,25 @@ impl StoredFile {
         self.get_or_load(CacheKey::Frame(handle.offset), || self.read_frame(handle))
     }
 
-    /// Returns a frame if the cache has it. It never waits for another thread's read.
-    pub fn find_cached_frame(&self, handle: FrameHandle) -> Option<Bytes> {
-        self.store.blocks.get(&(self.id, CacheKey::Frame(handle.offset)))
+    /// Returns a frame that is intact in the block cache or the page cache, and keeps it in the first
+    /// if `should_keep`. It never waits for the disk, or for another thread's read.
+    pub fn find_cached_frame(&self, handle: FrameHandle, should_keep: bool) -> Option<Bytes> {
+        let FrameHandle { offset, length } = handle;
+        let key = (self.id, CacheKey::Frame(offset));
+        if let Some(payload) = self.store.blocks.get(&key) {
+            return Some(payload);
+        }
+        let descriptor = self.store.descriptors.get(&self.id)?;
+        let mut buffer = (length <= MAX_UNCHECKED_FRAME_BYTES).then(|| vec![0; length as usize])?;
+        if !descriptor.read_cached_at(&mut buffer, offset) {
+            return None;
+        }
+        frame::decode_frame(&buffer, self.salt, offset)?;
+        let payload = Bytes::from(buffer).slice(PREFIX_BYTES..);
+        if should_keep {
+            self.store.blocks.insert(key, payload.clone());
+        }
+        Some(payload)
     }
 
     pub fn get_or_load(

@@ -32,6 +32,8 @@ pub(crate) trait Directory: Send + Sync {
 pub(crate) trait OpenFile: Send + Sync {
     fn get_size(&self) -> io::Result<u64>;
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Fills `buffer` from the page cache. Returns false instead of waiting for the disk, or failing.
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool;
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
     /// Waits for the write-back in progress, and starts that of the other bytes before `end`.
     /// It makes nothing durable.
@@ -124,6 +126,16 @@ impl OpenFile for File {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        // The call takes an offset of -1 for the file's position.
+        let Ok(offset) = offset.try_into() else { return false };
+        let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
+        // SAFETY: `vector` describes `buffer`, and `self` keeps `descriptor` open.
+        let byte_count = unsafe { libc::preadv2(descriptor, &vector, 1, offset, libc::RWF_NOWAIT) };
+        usize::try_from(byte_count) == Ok(buffer.len())
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {

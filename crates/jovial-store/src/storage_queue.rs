@@ -25,8 +25,8 @@ use crate::responder::ClientHandle;
 const MAX_INLINE_TASK_COUNT: usize = 256;
 /// While the data thread is busy.
 const MAX_BUSY_INLINE_TASK_COUNT: usize = 64;
-/// After this long, a batch leaves even cached ranges to the read threads, which serve tenants in turn.
-const CACHED_READ_TIMEOUT: Duration = Duration::from_micros(500);
+/// A batch reads cached ranges for this long. It leaves the rest to the read threads, which serve tenants in turn.
+const MAX_CACHED_READ_TIME: Duration = Duration::from_millis(1);
 
 pub enum StorageTask {
     Command(GroupId, StorageCommand),
@@ -43,7 +43,7 @@ pub struct ReadTask {
 
 impl StorageTask {
     /// Returns the client for which it queued a response. The caller flushes its sender.
-    fn run(self, member: &Member, batch_started_at: Instant) -> Option<Arc<ClientHandle>> {
+    fn run(self, member: &Member, cached_read_time: &mut Duration) -> Option<Arc<ClientHandle>> {
         match self {
             Self::Command(group, StorageCommand::SendSnapshot { to, is_optional, header }) => {
                 let source = member.engine.open_snapshot(group);
@@ -54,24 +54,27 @@ impl StorageTask {
                 member.snapshots.start_transfer(group, to, false, Default::default(), source)
             }
             Self::Command(group, command) => member.engine.execute(group, command),
-            Self::Read(read) => return read.start(member, batch_started_at),
+            Self::Read(read) => return read.start(member, cached_read_time),
         }
         None
     }
 }
 
 impl ReadTask {
-    fn start(self, member: &Member, batch_started_at: Instant) -> Option<Arc<ClientHandle>> {
+    fn start(self, member: &Member, cached_read_time: &mut Duration) -> Option<Arc<ClientHandle>> {
         let is_scan = self.query.is_scan();
         let read = member.reads.pin_read(&member.engine, (self.group, self.timestamp), self.query);
         let is_move =
             matches!(self.reader, Reader::Plane { caller: Caller { gateway: None, .. }, .. });
+        let mut find_cached_page = || {
+            let started_at = (*cached_read_time < MAX_CACHED_READ_TIME).then(Instant::now)?;
+            let page = read.find_cached_page();
+            *cached_read_time += started_at.elapsed();
+            page
+        };
         let page = if !is_move && read.is_cheap() {
             read.read_page()
-        } else if !is_move
-            && batch_started_at.elapsed() < CACHED_READ_TIMEOUT
-            && let Some(page) = read.find_cached_page()
-        {
+        } else if !is_move && let Some(page) = find_cached_page() {
             Ok(page)
         } else {
             member.reads.submit(read, is_scan, self.reader, self.permit);
@@ -100,9 +103,9 @@ impl StorageQueue {
     pub fn start(member: Arc<Member>) -> io::Result<Self> {
         let shared = member.clone();
         let submitted = BatchQueue::start("apply", move |batches: &mut Vec<Vec<StorageTask>>| {
-            let started_at = Instant::now();
+            let mut read_time = Duration::ZERO;
             for client in
-                batches.drain(..).flatten().filter_map(|task| task.run(&shared, started_at))
+                batches.drain(..).flatten().filter_map(|task| task.run(&shared, &mut read_time))
             {
                 client.sender.flush();
             }
@@ -124,9 +127,9 @@ impl StorageQueue {
         let max_count =
             if should_offload { MAX_BUSY_INLINE_TASK_COUNT } else { MAX_INLINE_TASK_COUNT };
         if self.submitted.is_idle() && self.batch.len() <= max_count {
-            let started_at = Instant::now();
+            let mut read_time = Duration::ZERO;
             let clients =
-                self.batch.drain(..).filter_map(|task| task.run(&self.member, started_at));
+                self.batch.drain(..).filter_map(|task| task.run(&self.member, &mut read_time));
             return clients.for_each(handle_client);
         }
         self.submitted.push(take_items(&mut self.batch));

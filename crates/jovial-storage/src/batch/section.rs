@@ -162,7 +162,7 @@ pub(crate) struct SectionReader {
     page: Option<(usize, Bytes)>,
     /// How many more blocks are cached. Only those just after a seek are, so that a scan evicts nothing.
     cached_block_count: u8,
-    /// A frame that is not cached fails with `Aborted`.
+    /// A frame that is in neither the block cache nor the page cache fails with `Aborted`.
     pub is_cache_only: bool,
     /// The size of the blocks returned so far, which an invalid index could make exceed the section.
     read_bytes: u64,
@@ -298,7 +298,8 @@ impl SectionReader {
 
     fn read_frame(&self, handle: FrameHandle, uses_cache: bool) -> Result<Bytes> {
         if self.is_cache_only {
-            return self.file.find_cached_frame(handle).ok_or(StorageError::Aborted(String::new()));
+            let payload = self.file.find_cached_frame(handle, uses_cache);
+            return payload.ok_or(StorageError::Aborted(String::new()));
         }
         if uses_cache { self.file.read_cached_frame(handle) } else { self.file.read_frame(handle) }
     }

@@ -89,7 +89,7 @@ impl PinnedRead {
             && data.collections.iter().all(|collection| collection.aliases.is_empty())
     }
 
-    /// Returns the page of a short read of contents, if the memtables and the block cache have it.
+    /// Returns the page of a short read of contents, if the memtables and the caches have it.
     /// That needs no disk access, and less time than handing the read to another thread.
     pub fn find_cached_page(&self) -> Option<ReadPage> {
         let Query { targets, updates_after, .. } = &self.query;

@@ -193,4 +193,8 @@ fn read_short_range_from_memory_once_its_blocks_are_cached() {
         let page = pin_read(start, end).read_page().unwrap();
         assert_eq!(pin_read(start, end).find_cached_page(), is_cached.then_some(page));
     }
+    assert_eq!(pin_read(4000, 4040).find_cached_page(), None);
+    node.disk.lock().has_page_cache = true;
+    let page = pin_read(4000, 4040).find_cached_page();
+    assert_eq!(page, Some(pin_read(4000, 4040).read_page().unwrap()));
 }

@@ -171,6 +171,7 @@ impl Simulation {
     fn finish_pinned_reads(&mut self) {
         for (read, expected) in self.pinned_reads.drain(..) {
             let (is_cheap, read_bytes) = (read.is_cheap(), self.node.disk.lock().read_bytes);
+            self.node.disk.lock().has_page_cache ^= true;
             let cached_page = read.find_cached_page();
             assert_eq!(read_bytes, self.node.disk.lock().read_bytes);
             let page = read.allow_split_counts().read_page().unwrap();

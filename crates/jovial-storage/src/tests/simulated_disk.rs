@@ -49,6 +49,8 @@ pub struct DiskState {
     pub operations_until_failure: Option<u32>,
     pub read_bytes: u64,
     pub is_unreadable: bool,
+    /// Whether the page cache has every byte, or none.
+    pub has_page_cache: bool,
     pub is_punch_unsupported: bool,
     /// The next sync of the directory waits here twice, so that a test can act during a flush.
     pub sync_barrier: Option<Arc<Barrier>>,
@@ -195,6 +197,14 @@ impl OpenFile for SimulatedFile {
         let data = state.inodes[self.inode].data.get(range);
         buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let state = self.disk.lock();
+        let data =
+            state.inodes[self.inode].data.get(offset as usize..offset as usize + buffer.len());
+        let data = data.filter(|_| state.has_page_cache && !state.is_unreadable);
+        data.map(|data| buffer.copy_from_slice(data)).is_some()
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
