@@ -71,10 +71,13 @@ impl ReplicaPolicy {
         connected: Option<NodeId>,
     ) -> Option<NodeId> {
         let get_zone = |node| topology.get_node(node).map(|entry| &entry.zone);
-        topology.get_group(read.partition)?.iter_read_nodes().min_by_key(|node| {
+        let placement = topology.get_group(read.partition)?;
+        // The leader's zone has one read node fewer, so even shares cross zones.
+        let prefers_zone = self.is_distant || placement.read_replicas.is_empty();
+        placement.iter_read_nodes().min_by_key(|node| {
             let (is_far, rank) =
                 (get_zone(*node) != get_zone(gateway), read.spread_key.rank_node(self.seed, *node));
-            (*node != gateway, is_far, Some(*node) != connected, rank)
+            (*node != gateway, prefers_zone && is_far, Some(*node) != connected, rank)
         })
     }
 }

@@ -17,6 +17,7 @@ use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage, Replic
 pub const DEFAULT_REBUILD_DELAY: Duration = Duration::from_secs(60);
 /// How long a report counts as current.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1700);
+const SATURATED_BUSY_PERCENT: u8 = 90;
 /// A reported rate is cut to this, so that no sum over the cluster overflows.
 const MAX_RATE: f32 = 1e12;
 
@@ -28,6 +29,7 @@ pub(super) struct NodeObservation {
     pub is_stopping: bool,
     pub is_unfit: bool,
     pub capacity_bytes: Option<u64>,
+    pub busy_percent: u8,
     pub wait_percent: u8,
 }
 
@@ -102,6 +104,7 @@ impl ClusterHealth {
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
         (observation.is_unfit, observation.capacity_bytes) = (usage.is_unfit, usage.capacity_bytes);
+        observation.busy_percent = usage.busy_percent;
         observation.wait_percent = usage.wait_percent.min(100);
         for (group, mut load) in report.loads {
             if let Some(group) = self.groups.get_mut(&group) {
@@ -179,6 +182,12 @@ impl ClusterHealth {
             .filter(|(id, group)| id.is_partition() && group.replicas.healthy_voters.is_empty());
         let unreported = previous.iter().filter(|id| !self.groups.contains_key(id));
         reported.map(|(id, _)| id).chain(unreported).copied().collect()
+    }
+
+    /// Returns whether the data threads of most nodes have no idle time.
+    pub fn is_saturated(&self) -> bool {
+        let busy = self.nodes.values().filter(|node| node.busy_percent >= SATURATED_BUSY_PERCENT);
+        busy.count() > self.nodes.len() / 2
     }
 
     pub fn is_unfit(&self, node: NodeId) -> bool {

@@ -102,8 +102,12 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
     let next = candidates.find(|next| {
         next.voters.iter().filter(|node| is_reliable(**node)).count() > next.voters.len() / 2
     });
-    // A voter that is missing needs the snapshots' bandwidth more.
+    // One copy at a time ends soonest, and a change of leader repeats only that one. A voter that
+    // is missing goes first, and a learner that is down holds up no other.
     let mut missing_learners = core.target.learners.iter().filter(|node| !current.contains(**node));
-    let is_complete = target.iter().all(|node| current.voters.contains(node));
+    let is_copying =
+        |node: &NodeId| node_state.is_reachable(*node) && !leader.is_caught_up(core, *node);
+    let is_complete = target.iter().all(|node| current.voters.contains(node))
+        && !current.learners.iter().any(is_copying);
     next.or_else(|| Some(current.with_learner(*missing_learners.find(|_| is_complete)?)))
 }

@@ -125,8 +125,8 @@ pub struct ReadReplica {
     pub is_serving: bool,
 }
 
-/// From this many read replicas on, which is two in each zone, the leader gets no share of the reads.
-pub const MIN_READ_REPLICAS_TO_SPARE_LEADER: usize = 6;
+/// From this many read replicas on, the leader gets no share of the reads.
+pub const MIN_READ_REPLICAS_TO_SPARE_LEADER: usize = 3;
 
 impl GroupPlacement {
     /// Iterates over the target voters and the read replicas.

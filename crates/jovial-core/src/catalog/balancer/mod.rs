@@ -121,6 +121,10 @@ impl Balancer {
             return plan.messages.push(format!("added {added_count} partitions"));
         }
         plan.relieve_full_nodes();
+        // No node could take more, copies would add load, and the loads are only what got through.
+        if plan.health.is_saturated() {
+            return;
+        }
         let may_change = |group| {
             self.changed_at.get(&group).is_none_or(|&changed_at| now >= changed_at + GROUP_COOLDOWN)
         };

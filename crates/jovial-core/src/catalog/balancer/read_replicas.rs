@@ -8,7 +8,7 @@ use std::time::Duration;
 use jovial_proto::control::ReadReplica;
 use jovial_types::{GroupId, NodeId};
 
-use super::loads::{HOT_RATIO, PartitionCost};
+use super::loads::PartitionCost;
 use super::plan::{Plan, format_group};
 use crate::catalog::placement::{PARTITION_REPLICA_COUNT, count_in_zone, list_partition_hosts};
 
@@ -18,7 +18,7 @@ const MAX_READ_REPLICA_COUNT: usize = 4 * PARTITION_REPLICA_COUNT;
 const MAX_REMAINING_SHARE: f32 = 0.85;
 /// A partition must have been hot for as long as a copy at this rate takes, so that one scan of it
 /// starts none.
-const COPY_BYTES_PER_SEC: u64 = 32 << 20;
+const COPY_BYTES_PER_SEC: u64 = 16 << 20;
 /// The read replicas are removed once the partition has not needed them for this long.
 const RETENTION: Duration = Duration::from_secs(300);
 
@@ -81,7 +81,7 @@ impl Plan<'_> {
         let estimate_peak = |count: usize| {
             let added_cost = load.estimate_apply_cost() * (count - current_count) as f32;
             let mean_cost = self.loads.mean_cost() + added_cost / host_count as f32;
-            PartitionCost::new(&load, count).get_peak().max(HOT_RATIO * mean_cost)
+            PartitionCost::new(&load, count).get_peak().max(mean_cost)
         };
         let max_count = host_count.saturating_sub(PARTITION_REPLICA_COUNT);
         let counts = (0..=max_count.min(MAX_READ_REPLICA_COUNT)).step_by(PARTITION_REPLICA_COUNT);

@@ -39,6 +39,7 @@ struct Cluster {
     stopped: BTreeSet<NodeId>,
     unfit: BTreeSet<NodeId>,
     capacities: BTreeMap<NodeId, u64>,
+    busy_percent: u8,
     wait_percents: BTreeMap<NodeId, u8>,
     /// The nodes whose replicas never become voters.
     stalled: BTreeSet<NodeId>,
@@ -60,6 +61,7 @@ impl Cluster {
             stopped: BTreeSet::new(),
             unfit: BTreeSet::new(),
             capacities: BTreeMap::new(),
+            busy_percent: 0,
             wait_percents: BTreeMap::new(),
             stalled: BTreeSet::new(),
             voters: BTreeMap::new(),
@@ -185,7 +187,7 @@ impl Cluster {
         for node in view.topology().nodes.iter().filter(|node| !self.stopped.contains(&node.id)) {
             let report = reports.remove(&node.id).unwrap_or_default();
             let usage = NodeUsage {
-                busy_percent: 0,
+                busy_percent: self.busy_percent,
                 wait_percent: self.wait_percents.get(&node.id).copied().unwrap_or(20),
                 is_unfit: self.unfit.contains(&node.id),
                 capacity_bytes: self.capacities.get(&node.id).copied(),
@@ -524,6 +526,21 @@ fn spread_a_skewed_load_ahead_of_a_burst() {
     assert_eq!(cluster.topology().get_group(partition), previous.get_group(partition));
     // The idle costs weigh less in the burst, which may take a cell just past the tolerance.
     assert!(cluster.count_copied_replicas(&previous) <= 2 * 3);
+}
+
+/// Its tables are still small, and the sources of all tenants raise the mean.
+#[test]
+fn add_read_replicas_before_scans_grow_and_none_under_saturation() {
+    for (busy_percent, expected_count) in [(70, 3), (95, 0)] {
+        let operation = Load { read_bytes: 0.0, ..MIXED_OPERATION };
+        let mut cluster =
+            Cluster { operation, busy_percent, ..Cluster::new(&["a", "b", "c"].repeat(16)) };
+        cluster.run_for(5);
+        cluster.add_tenant("hot", 500, 8800);
+        (0..340).for_each(|index| cluster.add_tenant(&format!("t{index}"), 2, 270));
+        cluster.run_for(10);
+        assert_eq!(cluster.list_read_replicas().len(), expected_count);
+    }
 }
 
 #[test]
