@@ -2,6 +2,7 @@
 
 use jovial_types::{GroupId, NodeId};
 
+use super::loads::PartitionCost;
 use super::plan::Plan;
 use super::spread::evaluate_transfer;
 use crate::catalog::cells::CellIndex;
@@ -59,8 +60,8 @@ impl Plan<'_> {
             for (cell, members) in self.cells.members().iter().enumerate() {
                 let count = read_replicas.iter().filter(|it| members.contains(&it.node)).count();
                 if count > 0 {
-                    costs[cell] +=
-                        self.get_weight(group).replica * count as u64 / members.len() as u64;
+                    costs[cell] += self.get_weight(group).replica * count as u64
+                        / PARTITION_REPLICA_COUNT as u64;
                 }
             }
             if read_replicas.is_empty()
@@ -106,6 +107,11 @@ impl Plan<'_> {
     fn get_cost_per_member(&self, group: GroupId, cell: CellIndex) -> u64 {
         let weight = self.get_weight(group);
         let total = weight.replica * PARTITION_REPLICA_COUNT as u64 + weight.leader;
-        total / self.cells.members()[cell].len() as u64
+        // A fourth node cannot share one large partition, and every other one overlaps with it.
+        let is_large = PartitionCost::new(&self.loads.get_average(group), 0).replica
+            > self.loads.get_hot_cost() / 2.0;
+        total
+            / if is_large { PARTITION_REPLICA_COUNT } else { self.cells.members()[cell].len() }
+                as u64
     }
 }
