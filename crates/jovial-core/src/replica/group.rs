@@ -222,7 +222,11 @@ impl Replica {
                 core.send(from, Body::SnapshotPending);
             }
             Ordering::Equal => {}
-            Ordering::Less => self.start_replay(requested),
+            Ordering::Less => {
+                let index = &mut self.repair.peer_checkpoint_index;
+                *index = requested.index.max(*index);
+                self.start_replay(requested)
+            }
         }
     }
 
@@ -306,10 +310,13 @@ impl Replica {
         raft.tick(node_state);
     }
 
-    /// Returns whether the sender of `append` must commit more before its snapshot can repair this replica.
+    /// Returns whether the repair of this replica needs the entries of `append`: so that its sender can
+    /// commit enough for a snapshot, or for the replay up to a corrupt peer's checkpoint.
     pub fn is_repair_blocked(&self, append: &Append) -> bool {
         let core = &self.raft.core;
-        core.is_corrupt() && append.notice.commit < get_required_index(core.log.truncated())
+        core.is_corrupt()
+            && (append.notice.commit < get_required_index(core.log.truncated())
+                || append.previous.index < self.repair.peer_checkpoint_index)
     }
 
     pub fn handle_storage_event(&mut self, event: StorageEvent) {

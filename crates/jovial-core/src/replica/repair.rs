@@ -35,6 +35,8 @@ pub struct Repair {
     pub replay: Replay,
     /// The index at which the latest replay ends.
     pub replayed_index: u64,
+    /// The latest checkpoint of a corrupt peer, which the log must reach before a replay can start.
+    pub peer_checkpoint_index: u64,
 }
 
 /// The replay that brings a corrupt replica's data to the checkpoint of a corrupt peer.
