@@ -35,3 +35,35 @@ its four partitions had new leaders after 99, 102 and at most 119 ms. In 25 s be
 
 A leader steps down after 500 ms without a quorum, and a follower gives up a leader that is silent on a live node after
 500 ms. Neither is on the path of a failover from a frozen node, and a false step-down has no pre-vote to stop it.
+
+## Second round: 100 ms for a commit
+
+The simulator's `failover` profile measures a stall without the machine's noise. With a frozen node of three, the leaders were replaced after 106 ms,
+and the longest commit took 228. The rest came from timers that follow the election:
+
+| Part | Before | Now |
+|---|---|---|
+| Detection | 100 ms: twice the longest silence, with keepalives up to 30 ms apart | 50 to 63 ms: three times, with at most 20 ms. So a noisy machine gets a longer timeout than before |
+| Election | About 10 ms, and 60 between zones | The same |
+| A coordinator's parts, and forwarded requests | Probes after 60 ms, checked every 20 | The new leader's announcement |
+| A link of the grid, a hub or a frontier feed in another cell | Pings: 250 to 350 ms | The announcement names the failed node |
+| A request during the election | Refused. The client backed off and tried its next gateway, which could be the frozen one | Held at the gateway, or at the candidate that it voted for |
+| The client's own detection | 110 ms | [60 ms](gateway-suspicion.md) |
+
+The longest blind commit during the fault, in ms, of four seeds (six in the first row). Each row adds to the one above:
+
+| Change | 3 nodes, frozen | 6, frozen | 12, frozen | 3 in zones, killed | 3 in zones, frozen |
+|---|---|---|---|---|---|
+| None, on links that reorder | 228 | 367 | 514 | 190 | 336 |
+| Detection, announcements and holding at the gateway, on ordered links | 118 | 117 | 117 | 267 | 274 |
+| The client's detection and probation | 75 | 80 | 74 | 273 | 329 |
+| Holding at the candidate, and an immediate first resend | 75 | 75 | 80 | 169 | 215 |
+
+The first row is not strictly comparable: reordering adds about 25 ms to the longest commit without any fault. The three changes of the second row were not measured apart.
+In the last row a killed node costs 25 ms without zones, a return 19 ms, or 134 between zones, and a read-then-write between zones up to 247.
+
+With 50 ms, a keepalive behind the chunks of a large message on a narrow link caused an election. A chunk now counts as a sign of life.
+
+**Not unified.** The pings of a link still have their own instance of the detector, and a connection its own count of silent intervals. They decide on detours and dials,
+which are costly and must stay slow, so they take only a verdict that a quorum has confirmed. The probe timers remain for lost announcements.
+A failed node that leads nothing is announced by nobody, so on a grid the messages through it still wait for the pings.

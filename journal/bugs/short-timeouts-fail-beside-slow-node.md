@@ -14,9 +14,6 @@
 - **Second fix:** Only the election starts those 2 s, and half the margin suffices for a round trip that has risen for 2 s without a break.
   Together they brought the longest wait of 200 seeds to 3.19 s. They were not measured apart.
 - **Third fix:** A client now [leaves a gateway](../gateway-suspicion.md) whose service takes over 100 ms, so it commits to the other leaders' partitions meanwhile.
-- **Limit:** A leader whose excess settles under 250 ms within 2 s, or under 125 ms, is kept, so such commits to its partitions time out for as long as that lasts: 20 s at a round trip of 240 ms.
-  Nodes do not know their clients' timeouts, and every margin leaves a timeout that is too short. A lower one would depose the leaders of distant
-  zones and those with bursts of load, which `change_leader_at_most_once_at_any_distance_of_its_zone` and
-  `keep_leader_whose_round_trip_rises_in_bursts` forbid. It was not tried.
+- **Fourth fix:** The margin is [25 ms](../slow-nodes.md), so a leader with a round trip of 240 ms steps down.
 - **Tests:** `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin`, `replace_slow_leader_whose_transfer_has_failed` and `commit_beside_a_slow_node_with_a_timeout_of_300_ms`.
-  `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` tests the third fix.
+  `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` tests the last two fixes.

@@ -81,6 +81,11 @@ impl LoadMeter {
         self.policy
     }
 
+    /// Returns whether the thread runs for a good share of the time, unlike one that is idle or starved.
+    pub fn is_busy(&self) -> bool {
+        self.cpu_share >= FULL_PRESSURE_SHARE
+    }
+
     /// Takes a sample with `read_times` if one is due.
     pub fn poll(&mut self, now: Duration, read_times: impl FnOnce() -> ThreadTimes) {
         let elapsed = now.saturating_sub(self.sampled_at);

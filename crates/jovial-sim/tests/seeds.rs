@@ -144,11 +144,7 @@ fn keep_promises_of_moves_on_slow_networks() {
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
-    assert_commits_on_slow_networks(5, |seed, scenario| {
-        scenario.call_timeout = Duration::from_millis([300, 1000, 2500][seed % 3]);
-        scenario.max_grant = [16, 32_768][seed / 3];
-        scenario.log_memory_bytes = [32 << 10, 128 << 20][seed % 2];
-    });
+    assert_commits_on_slow_networks(5, |seed, scenario| scenario.use_low_limits(seed as u64));
 }
 
 fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Duration) {
@@ -177,11 +173,32 @@ fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
     assert_commits_with_a_timeout_of_300_ms(40, Duration::MAX);
 }
 
-/// The node stays a leader, so the clients must leave it as a gateway.
+/// See `journal/bugs/short-timeouts-fail-beside-slow-node.md`.
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms() {
     assert_commits_with_a_timeout_of_300_ms(10, Duration::from_millis(120));
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
+fn commit_within_the_failover_limit_when_the_busiest_node_fails_and_returns() {
+    for (node_count, zone_round_trip_ms, limit_ms) in [(3, 0, 100), (12, 0, 100), (3, 20, 250)] {
+        for fault in [Fault::Crash, Fault::Pause] {
+            let selection = Selection { profile: Some(Profile::Failover), fault: Some(fault) };
+            let summary = run_modified_seed(0, selection, |scenario| {
+                scenario.node_count = node_count;
+                scenario.zone_round_trip = Duration::from_millis(zone_round_trip_ms);
+            });
+            let report = summary.failover.expect("the profile has a report");
+            let longest =
+                [report.during_fault, report.after_fault].map(|it| it.longest_blind_commit);
+            assert!(
+                longest.iter().all(|it| it.as_millis() <= limit_ms) && report.election_count == 2,
+                "node_count={node_count}, fault={fault:?}, limit_ms={limit_ms}: {report}"
+            );
+        }
+    }
 }
 
 #[test]

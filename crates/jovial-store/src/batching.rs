@@ -49,6 +49,11 @@ impl Batching {
         self.meter.lock().policy()
     }
 
+    /// See [`LoadMeter::is_busy`].
+    pub fn is_data_thread_busy(&self) -> bool {
+        self.meter.lock().is_busy()
+    }
+
     /// Updates the policy. Only the data thread calls it, once for each batch.
     pub fn measure_load(&self, now: Monotonic) {
         self.meter.lock().poll(now, || {

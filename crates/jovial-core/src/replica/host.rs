@@ -339,6 +339,11 @@ impl ReplicaHost {
         self.node_state.is_unfit = is_unfit;
     }
 
+    /// While `is_busy`, the plane's thread gets CPU time and uses it, so the wait for it does not make this node slow.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.node_state.is_busy = is_busy;
+    }
+
     /// While `is_loading`, this node does not count as stable, so no leadership is returned to it.
     pub fn set_loading(&mut self, is_loading: bool) {
         self.node_state.is_loading = is_loading;

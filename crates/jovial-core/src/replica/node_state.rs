@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::message::{GroupMessage, Health, Incarnation, ReplicaMessage};
-use super::speed::{Speed, SpeedMonitor};
+use super::speed::{Delay, Speed, SpeedMonitor};
 use super::timing::{
     CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, NARROW_LINKS_TICKS,
     PeerTiming, SEVERE_DELAY, SILENCE_FACTOR, STABLE_TICKS,
@@ -44,8 +44,8 @@ struct Peer {
     first_echo_micros: Option<u64>,
     /// The ticks for which the link still counts as saturated, by this node and by the peer.
     saturated_ticks: [u32; 2],
-    /// The longest round trip of the current tick, and of the latest one that had any.
-    longest_round_trips: [Option<Duration>; 2],
+    /// Of the current tick, and of the latest one that had any.
+    longest_round_trips: [Option<Delay>; 2],
     /// Something has arrived from it since the latest poll.
     has_arrival: bool,
     /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
@@ -62,16 +62,24 @@ impl Peer {
         !self.is_cut_off && !self.is_silent
     }
 
-    fn record_clocks(&mut self, now_micros: u64, sent_micros: u64, echo_micros: Option<u64>) {
+    /// `busy_pause` is the longest recent time between two polls, if this node's own work fills that.
+    fn record_clocks(
+        &mut self,
+        now_micros: u64,
+        (sent_micros, echo_micros): (u64, Option<u64>),
+        busy_pause: Option<Duration>,
+    ) {
         self.clock_offset_micros = Some(sent_micros.wrapping_sub(now_micros));
         let measure = |echo: Option<u64>| now_micros.checked_sub(echo?).map(Duration::from_micros);
         let first_sample = measure(self.first_echo_micros.take());
         if let Some(sample) = measure(echo_micros) {
-            // On a saturated link, only the wait for this node's thread says how fast the node is.
-            let is_saturated = self.saturated_ticks != [0; 2];
-            let queueing = sample.min(SEVERE_DELAY) * u32::from(is_saturated);
-            let longest = first_sample.unwrap_or(sample).saturating_sub(queueing);
-            self.longest_round_trips[0] = self.longest_round_trips[0].max(Some(longest));
+            let total = first_sample.unwrap_or(sample);
+            // A message waits for one of this node's rounds when it leaves, and its answer for another.
+            let without_work = busy_pause.map_or(total, |pause| sample.saturating_sub(2 * pause));
+            let queueing = sample.min(SEVERE_DELAY) * u32::from(self.saturated_ticks != [0; 2]);
+            let delay = Delay { total, without_load: without_work.saturating_sub(queueing) };
+            let longest = &mut self.longest_round_trips[0];
+            *longest = Some(longest.unwrap_or_default().combine(delay));
             // The messages that queued up during a pause must not distort the average.
             let smooth = |average: Duration| {
                 (7 * average + sample.min(2 * average + Duration::from_millis(1))) / 8
@@ -90,6 +98,10 @@ pub struct NodeState {
     pub synced_sequence: u64,
     /// The driver has found that this node cannot serve, as with a disk that hangs.
     pub is_unfit: bool,
+    /// The plane's thread uses so much CPU time that its delays are those of its own load.
+    pub is_busy: bool,
+    /// Between two polls. It decays with each tick.
+    longest_pause: Duration,
     /// As in `Health::Loading`.
     pub is_loading: bool,
     pub disk_level: DiskLevel,
@@ -120,6 +132,8 @@ impl NodeState {
             is_sync_stalled: false,
             synced_sequence: 0,
             is_unfit: false,
+            is_busy: false,
+            longest_pause: Duration::ZERO,
             is_loading: false,
             disk_level: DiskLevel::Normal,
             adds_rows: |_| false,
@@ -310,6 +324,7 @@ impl NodeState {
     /// Dates the messages that arrived since the previous call. Returns the newly suspected peers.
     pub fn advance_time(&mut self, now: Monotonic) -> Vec<NodeId> {
         let pause = now.saturating_sub(std::mem::replace(&mut self.now, now));
+        self.longest_pause = self.longest_pause.max(pause);
         let (running_time, mut suspects) = (self.clock.advance(now), Vec::new());
         for (node, peer) in &mut self.peers {
             if std::mem::take(&mut peer.has_arrival) || peer.arrival.is_some() {
@@ -319,8 +334,9 @@ impl NodeState {
                     peer.detector.restart_silence(running_time);
                 }
             }
-            if let Some((sent_micros, echo_micros)) = peer.arrival.take() {
-                peer.record_clocks(now.as_micros() as u64, sent_micros, echo_micros);
+            if let Some(clocks) = peer.arrival.take() {
+                let busy_pause = self.is_busy.then_some(self.longest_pause);
+                peer.record_clocks(now.as_micros() as u64, clocks, busy_pause);
             }
             if !peer.is_shared || peer.is_silent {
                 continue;
@@ -418,7 +434,8 @@ impl NodeState {
 
     /// Compares the quorum delay of this node with those of its fellow voters.
     fn review_speed(&mut self) {
-        let (mut round_trips, mut delays, mut voter_count) = (vec![Duration::ZERO], Vec::new(), 1);
+        let (mut round_trips, mut delays, mut voter_count) =
+            (vec![Delay::default()], Vec::new(), 1);
         for peer in self.peers.values_mut() {
             let [current, previous] = peer.longest_round_trips;
             peer.longest_round_trips = [None, current.or(previous)];
@@ -428,10 +445,15 @@ impl NodeState {
                 delays.extend(peer.quorum_delay);
             }
         }
-        let [delay, majority_delay] = [round_trips, delays].map(|mut durations| {
+        let select_majority = |mut durations: Vec<Duration>| {
             durations.sort_unstable();
             durations.get(voter_count / 2).copied()
-        });
+        };
+        let total = select_majority(round_trips.iter().map(|it| it.total).collect());
+        let without_load = select_majority(round_trips.iter().map(|it| it.without_load).collect());
+        let delay =
+            total.zip(without_load).map(|(total, without_load)| Delay { total, without_load });
+        let majority_delay = select_majority(delays);
         let previous_speed = self.speed.speed();
         self.speed.review_delay(delay, majority_delay);
         if (previous_speed, self.speed.speed()) == (Speed::Normal, Speed::Slow) {
@@ -445,6 +467,7 @@ impl NodeState {
 
     pub fn tick(&mut self) {
         self.review_speed();
+        self.longest_pause = self.longest_pause * 3 / 4;
         self.tick_count += 1;
         self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;

@@ -3,7 +3,7 @@
 //! Each node measures its *quorum delay*: the longest round trip of a tick, to the nearest majority.
 //! That includes the time in which messages waited for the node's own thread, so it shows a starved
 //! node as well as slow links. Nodes only compare their delays. Load or distance that slows all of
-//! them therefore moves no leadership.
+//! them therefore moves no leadership. Nor does a delay that comes from the node's own work or traffic.
 
 use std::time::Duration;
 
@@ -31,13 +31,30 @@ pub enum Speed {
     OnProbation,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delay {
+    pub total: Duration,
+    /// The part that the node's own load does not explain. The rest would follow its leaderships.
+    pub without_load: Duration,
+}
+
+impl Delay {
+    /// Returns the maximum of each field.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            total: self.total.max(other.total),
+            without_load: self.without_load.max(other.without_load),
+        }
+    }
+}
+
 pub struct SpeedMonitor {
     margin: Duration,
     speed: Speed,
     /// Of the latest tick. `None` if no majority is reachable.
     delay: Option<Duration>,
     average_delay: Duration,
-    /// By how much `delay` exceeded twice that of a majority.
+    /// By how much the delay without load exceeded twice that of a majority.
     excess: Duration,
     evidence_ticks: u32,
     /// The length of the present or latest probation.
@@ -83,15 +100,17 @@ impl SpeedMonitor {
 
     /// Is called once in each tick, with the own quorum delay and the highest that the fastest
     /// majority of the voters has reported, this node excluded.
-    pub fn review_delay(&mut self, delay: Option<Duration>, majority_delay: Option<Duration>) {
-        self.delay = delay;
-        if let Some(delay) = delay {
+    pub fn review_delay(&mut self, delay: Option<Delay>, majority_delay: Option<Duration>) {
+        self.delay = delay.map(|delay| delay.total);
+        if let Some(delay) = self.delay {
             // The messages that queued up during a pause must not distort the average.
             let sample = delay.min(2 * self.average_delay + SMOOTHING_FACTOR * self.margin);
             self.average_delay =
                 (self.average_delay * (SMOOTHING_FACTOR - 1) + sample) / SMOOTHING_FACTOR;
         }
-        let excess = delay.zip(majority_delay).map(|(own, other)| own.saturating_sub(2 * other));
+        let excess = delay
+            .zip(majority_delay)
+            .map(|(own, other)| own.without_load.saturating_sub(2 * other));
         self.excess = excess.unwrap_or_default();
         let is_slow = self.speed == Speed::Slow;
         if self.excess > if is_slow { self.margin / 2 } else { self.margin } {
@@ -133,6 +152,7 @@ mod tests {
 
     fn run_ticks(monitor: &mut SpeedMonitor, count: u32, own_ms: u64, majority_ms: u64) -> Speed {
         let [own, majority] = [own_ms, majority_ms].map(Duration::from_millis);
+        let own = Delay { total: own, without_load: own };
         (0..count).for_each(|_| monitor.review_delay(Some(own), Some(majority)));
         monitor.speed()
     }

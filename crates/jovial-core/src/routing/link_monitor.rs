@@ -15,6 +15,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// A detour replaces a working path if its round trip is shorter by this much. It is below the recovery
 /// timeout of a transaction, so a participant's `ForceVote` does not overtake the coordinator's `Prepare`.
 const MIN_DETOUR_GAIN: Duration = Duration::from_millis(250);
+/// A node that resumes answers on all paths at once, and defers only the direct pong, by up to 50 ms.
+const DETOUR_CONFIRMATION_DELAY: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy, Debug)]
 struct Detour {
@@ -51,6 +53,8 @@ pub struct LinkMonitor {
     unanswered_since: Option<Duration>,
     /// Of the latest direct ping with a pong.
     round_trip: Duration,
+    /// When another path first proved faster, since the direct link last had no ping outstanding.
+    outpaced_at: Option<Duration>,
     /// Set only while the link is suspected or slower than the detour.
     detour: Option<Detour>,
     /// By intermediate node. Each is pinged until it answers a ping from after its last use, or times out.
@@ -69,6 +73,7 @@ impl LinkMonitor {
             answered_at: None,
             unanswered_since: None,
             round_trip: Duration::ZERO,
+            outpaced_at: None,
             detour: None,
             former_detours: BTreeMap::new(),
         }
@@ -147,6 +152,7 @@ impl LinkMonitor {
         (self.is_suspected, self.answered_at) = (false, Some(now));
         self.unanswered_since = (!is_latest).then_some(sent_at + PING_INTERVAL);
         self.round_trip = now.saturating_sub(sent_at);
+        self.outpaced_at.take_if(|_| is_latest);
         let is_faster = |round_trip| round_trip + MIN_DETOUR_GAIN / 2 <= self.round_trip;
         self.set_detour(now, self.detour.filter(|detour| detour.round_trip.is_some_and(is_faster)));
     }
@@ -154,7 +160,9 @@ impl LinkMonitor {
     /// Records the answer through `via` to the ping of `sent_at`. Returns whether `via` is a new detour.
     pub fn record_detour(&mut self, now: Duration, via: NodeId, sent_at: Duration) -> bool {
         let (previous, round_trip) = (self.get_detour(), now.saturating_sub(sent_at));
-        if previous == Some(via) || self.is_slower_than(now, round_trip) {
+        let is_faster = self.is_slower_than(now, round_trip)
+            && now >= *self.outpaced_at.get_or_insert(now) + DETOUR_CONFIRMATION_DELAY;
+        if previous == Some(via) || is_faster {
             let detour = Detour { via, heard_at: now, round_trip: Some(round_trip) };
             self.set_detour(now, Some(detour));
         } else if let Some(former) = self.former_detours.get_mut(&via) {

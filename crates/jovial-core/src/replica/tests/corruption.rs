@@ -104,3 +104,28 @@ fn combine_intact_logs_with_checkpoint_of_lagging_replica() {
     assert!(cluster.find_leader().is_some());
     (1..=3).for_each(|id| assert_eq!(cluster.nodes[&id].commands, ["first", "second"]));
 }
+
+#[test]
+fn accept_entries_up_to_the_checkpoint_of_a_damaged_peer_despite_a_full_log() {
+    let mut cluster = start_with_checkpoints();
+    cluster.log_memory_bytes = Some(1);
+    cluster.start_node(2, cluster.nodes[&2].log.clone(), cluster.nodes[&2].checkpoint.clone());
+    cluster.run_for(500);
+    cluster.get_node(2).damaged_block = 2;
+    cluster.send_storage_event(2, CORRUPT);
+    let withhold_repair = |from, _, _: &_| from != 2;
+    for data in ["second", "third"] {
+        cluster.propose(data);
+        cluster.run_filtered(200, withhold_repair);
+    }
+    cluster.send_storage_event(1, StorageEvent::CheckpointDue { group: GROUP });
+    cluster.run_filtered(200, withhold_repair);
+    assert_eq!(cluster.nodes[&2].commands, ["first", "second"]);
+
+    cluster.send_storage_event(1, CORRUPT);
+    cluster.run_without(15_000, 3);
+    for id in 1..=2 {
+        assert!(!cluster.get_status(id).is_corrupt, "id={id}");
+        assert_eq!(cluster.nodes[&id].commands, ["first", "second", "third"]);
+    }
+}

@@ -242,6 +242,20 @@ fn keep_leadership_from_starved_node_until_it_recovers() {
 }
 
 #[test]
+fn keep_leader_whose_own_work_makes_its_rounds_long() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let term = cluster.get_status(1).term;
+    cluster.get_node(1).host.set_busy(true);
+    for max_wait_millis in [30, 60, 120, 240] {
+        starve_nodes(&mut cluster, &[1], max_wait_millis, 5000);
+    }
+    assert_eq!(cluster.get_status(2).term, term);
+
+    SlowNode::start(&mut cluster, 1, 50).run_for(&mut cluster, 2000);
+    assert!(matches!(cluster.find_leader(), Some(2 | 3)), "slow links must still count");
+}
+
+#[test]
 fn keep_leader_while_all_nodes_are_starved() {
     for max_wait_millis in [20, 45, 80, 200, 400] {
         let mut cluster = Cluster::start(&[1, 2, 3]);
