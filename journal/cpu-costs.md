@@ -17,6 +17,7 @@ or by giving them to every second node of one cluster and then swapping. Figures
 | At most one sync in 8 ms at full pressure | 427 | 353 | One run each. Syncs fell from 222 to 118 a second, the log thread from 96 to 47, and context switches by 40%. The visible p50 and p99 were 44 and 124 ms before, and 40 and 79 after |
 | Not kept: a thread's freed blocks are reused first | 250, 275, 276 | 243, 268, 273 | The data thread, in three mixed clusters. The allocator's symbols fell by 12, but part of their misses moved to the first write |
 | Short cached ranges are read on the data thread | 12 + 3 | 5 | The read threads and their wake-up, against the read itself. The first figure is from `quarter.toml` |
+| They are also read from the page cache, with `RWF_NOWAIT` | 61 | 27 | The read threads, their wake-up and the reads on the data thread, after 50 s, when most rows are in files. One run each. The node's total fell only from 470 to 462, since everything else was 7% slower in the second, the clients too |
 | Frames are encoded without a call for each byte | 7.0 | 5.3 | The encoding for peers. The first figure is from `quarter.toml` |
 
 TLS reads of 64 KiB, the sizing of connections' buffers, the hash table of leases and the prefetching of an entry's collections had no gain that this method could show.
@@ -25,9 +26,38 @@ TLS reads of 64 KiB, the sizing of connections' buffers, the hash table of lease
 
 - **The allocator** had 8% of the data thread, and a cache in front of it saved 3%. That does not pay for unsafe code, so it is in `experiments/thread-cache`.
 - **Checkpoints do not coincide** within a node, since each tick takes only the largest log. That is from reading the code.
+- **Scanning short distances** instead of searching them left the search for the lowest of 30 million holds at 70 millicores, against 78. It waits for memory, not for branches, and was not kept.
+
+Link-time optimization is still not measured. On this machine, a fat and a thin build each ran for about 12 minutes without finishing, against 3 to 5 without it.
+
+A read with `RWF_NOWAIT` may start a read-ahead, which can wait for a disk whose queue is full. Such a disk stops the log too.
+
+## What remains
+
+The target of half the CPU time is missed: the changes above add up to about a quarter. After 50 s, a node's 462 millicores in this method are:
+
+| Term | Millicores |
+|---|---|
+| Socket writes and reads, in the kernel | About 70 |
+| The log and its tail copy | 60 |
+| Storage commands and reads | 48 |
+| The control plane, for 40 renewals a second | 32 |
+| Flushes and merges | 20 |
+| Everything else on the data thread, in terms of 30 or less | About 220 |
+
+In `quarter.toml` a node sends about 8,500 messages a second to other nodes. A third are advances, downgrades and their replies, since a gateway has under one for each partition in
+25 ms and so merges few.
+
+| Target | One run on the busy machine | What binds |
+|---|---|---|
+| The same commits on 24 nodes cost 1.5 times those on 6 | 6.4 cores against 2.5 | Each of the 24 still syncs 219 times a second, for 107 commits. A thread that runs for under 15% of the time never reaches full pressure |
+| An idle node of 48 takes 25 millicores | 54, with the messages being counted | It sends about 350 messages a second: 130 of Raft, 114 pings and pongs, and 90 for the timeline's probes |
+| A commit p99 of 25 ms with 30 million holds | 92 ms | A checkpoint takes about 60 ms on the data thread, and a batch of lowest holds 11 ms, at most 38. The owners need over 6 cores themselves |
+
+The last needs checkpoints that encode shared copies of the hold sets on another thread, and an index from a collection to its holders.
 
 ## The default memory limit
 
 A fixed default of 1 GiB refused more than 380,000 collections, which release 0.5.0 had accepted. It also kept a node with 30 million holds above its limit,
 so that its logs had their least size. A default of a share of the machine would let every buffer grow with it, in each of several nodes on one machine. So the buffers keep the
-shares of 1 GiB, and only the limit follows the state.
+shares of 1 GiB, and only the limit follows the state. With the default, 1.5 million collections had a commit p99 of 3.9 ms and took 2,518 MiB.
