@@ -34,7 +34,7 @@ A read with `RWF_NOWAIT` may start a read-ahead, which can wait for a disk whose
 
 ## What remains
 
-The target of half the CPU time is missed: the changes above add up to about a quarter. After 50 s, a node's 462 millicores in this method are:
+The target of half the CPU time is missed: the separate gains above add up to about 110 millicores, or a fifth. After 50 s, a node's 462 millicores in this method are:
 
 | Term | Millicores |
 |---|---|
