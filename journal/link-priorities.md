@@ -76,5 +76,6 @@ now needs several more round trips, which was not measured. All other figures he
 - **Without large commits, a loss of bandwidth still stalls some commits.** In the simulator's `LowBandwidth` fault, 4 of 300 seeds waited 5.1 to 5.9 s at `bde21518`.
   Seed 4 waited 22.7 s at `9145cc6c`, and seed 2 waited 8.1 s at `02facee8`. The cause is unknown. These clusters have no grid.
   With the [verdict on slow nodes](slow-nodes.md) and the shorter failure timeout (`cbdba53d`), 1 of 300 seeds exceeded 5 s, at 5.9 s, and 8 exceeded 3 s. That one was not traced.
+  In a seed with 4.8 s, the leader's inbound links were narrow. The rule on narrow links sees only its own appends, so it kept two partitions for 3.4 s, and their election then took 1.25 s.
 
 Not measured: the return of a frozen node near the peak load, the peak of small commits, and the CPU time of a short message.
