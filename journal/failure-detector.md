@@ -63,14 +63,14 @@ The first row is not strictly comparable: reordering adds about 25 ms to the lon
 In the last row a killed node costs 25 ms without zones, a return 19 ms, or 134 between zones, and a read-then-write between zones up to 247.
 
 On real processes, the longest commit in ms. That is `node-failure.toml` with TLS, 40 client processes, data in memory and faults of 2 s, on 12 cores of a busy machine,
-where the p99 without a fault was 27 to 50. The runs alternated, and the later build has other changes too.
+where the p99 without a fault was 20 to 50. The runs alternated, and the later build has other changes too.
 
 | Build | Killed | Its return | Frozen | Its return |
 |---|---|---|---|---|
 | `b4df17b7` | 71, 72, 74 | 197, 91, 173 | 331, 314, 337 | 203, 187, 191 |
-| `f42aa526` | 141, 91 | 48, 43 | 116, 133 | 31, 38 |
+| `f42aa526` | 141, 91, 45 | 48, 43, 50 | 116, 133, 68 | 31, 38, 38 |
 
-**The target of 100 ms is missed there for a frozen node, and a kill became slower.** The cause of that is unknown, and the simulator does not show it.
+**Only the quietest run meets the target of 100 ms, and in the other two a kill was slower than before.** The cause of that is unknown, and the simulator does not show it.
 The slowest commits were in flight at the kill. Idle machines, 70% of the peak, zones and the return of a zone were not measured on real processes.
 
 With 50 ms, a keepalive behind the chunks of a large message on a narrow link caused an election. A chunk now counts as a sign of life.
