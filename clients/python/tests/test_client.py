@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 import random
 import signal
 import subprocess
@@ -148,7 +149,11 @@ def test_repeat_plan_on_exact_rows_after_reading_only_updates(
 
     snapshots: list[jovial.Snapshot] = []
     with client.hold(table, other):
-        with mock.patch.object(client, "_read_pages", count_received_rows):
+        # The plan's own writes wait for its locks, so each extension would be four times the last.
+        with (
+            mock.patch.object(client, "_read_pages", count_received_rows),
+            mock.patch("jovial._client.MIN_EXTENDED_PLAN_SECS", math.inf),
+        ):
             client.read_then_write(targets, change_rows)
         for snapshot in snapshots:
             reads = [client.read(target, timestamp=snapshot.timestamp) for target in targets]
