@@ -17,6 +17,9 @@ use crate::clock::Clock;
 
 /// How late a sleep ends on a free CPU: the kernel's timer slack, and the wake-up.
 const SLEEP_TOLERANCE: Duration = Duration::from_micros(150);
+/// The least interval between rounds while other threads help the data thread. Each round wakes most of them,
+/// and the data thread would spend what they save it on smaller rounds. See journal/data-threads.md.
+const MIN_OFFLOADED_ROUND_INTERVAL: Duration = Duration::from_micros(1500);
 
 pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock").into()
@@ -34,19 +37,24 @@ struct Rounds {
 
 pub struct Batching {
     clock: Clock,
+    has_helper_threads: bool,
     meter: Mutex<LoadMeter>,
     control: Mutex<Rounds>,
     data: Mutex<Rounds>,
 }
 
 impl Batching {
-    pub fn new(clock: Clock) -> Self {
+    pub fn new(clock: Clock, has_helper_threads: bool) -> Self {
         let (meter, control, data) = Default::default();
-        Self { clock, meter, control, data }
+        Self { clock, has_helper_threads, meter, control, data }
     }
 
     pub fn get_policy(&self) -> BatchPolicy {
-        self.meter.lock().policy()
+        let mut policy = self.meter.lock().policy();
+        if policy.should_offload && self.has_helper_threads {
+            policy.round_interval = policy.round_interval.max(MIN_OFFLOADED_ROUND_INTERVAL);
+        }
+        policy
     }
 
     /// See [`LoadMeter::is_busy`].

@@ -148,7 +148,7 @@ pub async fn run_store(
     let timestamp_marker =
         TimestampMarker::open(&config.marker_dir, &config.get_node_address().address)?;
     let clock = Clock::start();
-    let batching = Arc::new(Batching::new(clock));
+    let batching = Arc::new(Batching::new(clock, !config.is_data_thread_shared()));
     let node = Arc::new(Node {
         runtimes: Runtimes::start(&config, &batching)?,
         planes: PlaneMailboxes::default(),
