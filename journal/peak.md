@@ -1,5 +1,7 @@
 # The peak rate, and failures near it
 
+[More threads for the data plane](data-threads.md) continues this with release 0.6.0.
+
 ## Problem
 
 On 3 nodes with TLS and all 270 clients on one 32-core machine, 160,000 table writes a second held for
