@@ -321,3 +321,6 @@ read replicas and the new failure detectors, does it hold through its burst, and
 
 The three nodes of the largest tenant's partition saturated. Its six read replicas refused their snapshots, which the leader sent again every 5 s,
 and its leadership rotated among the three. All other tenants' goodput fell with it.
+
+**Second question for 48 machines.** Read replicas now come earlier and one at a time, a large partition counts in full in a cell of four, and a leader is no longer
+demoted for its own work. Does the largest tenant's partition then stay below saturation? Local runs at a reduced rate cannot saturate it as these machines do.
