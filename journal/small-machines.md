@@ -324,3 +324,19 @@ and its leadership rotated among the three. All other tenants' goodput fell with
 
 **Second question for 48 machines.** Read replicas now come earlier and one at a time, a large partition counts in full in a cell of four, and a leader is no longer
 demoted for its own work. Does the largest tenant's partition then stay below saturation? Local runs at a reduced rate cannot saturate it as these machines do.
+
+At `7227069b`, on another set of 48 machines with 18 for the clients, with the burst moved to second 30 of 56 and a timeout of 10 s:
+
+| Phase | Table writes a second | The seconds' visible p99 | Skeleton's p50 / p99 |
+|---|---|---|---|
+| The first 10 s, after 30 s of warm-up | All 80,000 | 1.7 to 5.8 s, falling | |
+| The next 20 s | All 80,000 | 0.4 to 1.9 s, and once 4.6 | 45 / 158 ms |
+| The burst of 250,000 | 107,000 to 205,000 | 312,000 calls failed, 2,200 of them as `indeterminate` | 57 / 180 ms |
+
+The checker found no violation in 105 million operations, and no lease expired falsely. **The targets of 100 and 200 ms are missed, by the skeleton too.**
+
+- The largest tenant still sets the p99. Its backlog from the first seconds took 45 s to drain, and its slowest commits then took 1.2 s against 0.3 for the others.
+- Every gateway's commits took a mean of 100 ms, against 55 on 12 nodes at the same load for each node. A data thread ran for 45% of the time and waited for 37%.
+- **Most of a node's CPU time does not follow its partitions' load.** `jovial top` attributes 3.7 of the store's 30 cores to requests. The rest is links, transit, frontiers (53 MB a second) and
+  gateways. No profile was taken, so that split is unknown.
+- A machine gives out at about 1.4 busy cores, of which the node gets 0.6. All 48 were there before the burst.
