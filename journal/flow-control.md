@@ -163,5 +163,36 @@ Another is that the reads' backlog drains last, and the read-then-write transact
 
 - A backlog of over 128 files in one group still refuses small commits along with bulk writes.
 - A flood of one tenant's key-range reads may raise the others' commits to the allowed delay of 100 ms.
-- The read of a read-then-write waits with other reads in an overload.
 - A leader that serves only reads has no latency to measure, so only its clients' windows limit them.
+
+## Why the p99 did not recover after a burst
+
+Traces of the grants and profiles of each second, with three nodes on one core. The machine had a load average of 50 to 240, and equal runs differed by a factor
+of two in goodput, so each figure is one run and shows only a direction.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The read of a read-then-write waited behind all other reads | These transactions are 2%, so they set the p99. It stayed at 6 to 15 s for 20 s after the backlog of writes had drained | Such a read, of up to 32 ranges, has the class of a small write. The p99 then fell below 0.6 s as soon as the writes had drained |
+| The store ages during the run | The peak is measured on a young store. The read threads take 5% of the core at first, and 25 to 40% a minute later, when a read seeks in more files. Flushes and compactions take another 10 to 17% | None. 60% of that peak is then close to the capacity, so the backlog of reads outlasts the run |
+| The base latency rises while reads load the node | Reads are not in flight, so writes count as unloaded. Twice the base rose from 15 to over 100 ms, and the target with it | None. It also gives the large batches on which the goodput of an overload depends |
+
+| Variant, with the first change | Writes drained after the burst, s | p99 by second from then, ms | Before the burst |
+|---|---|---|---|
+| As it is | 39 and 53 | 220 to 600 | 35 to 270 |
+| Reads get a quarter of the writes' cost, not half; four runs | 23, 25, 27 and 52 | 100 to 800 | 50 to 370 |
+| That, and reads above half give way at 40 ms | 24 | 110 to 600, mostly about 190 | 46 to 111 |
+
+**The target is still missed.** Neither variant was adopted. Both pay with reads, and a cluster whose usual write latency is 40 ms would never serve all of its reads under the second.
+Cheaper reads of an aged store are the remaining lever.
+
+## Limits that slowed the wrong work
+
+| Fault | Seen as | Change |
+|---|---|---|
+| A client's window followed the mean queue delay of all answers | On 48 small machines, one saturated partition cut every tenant's goodput to a quarter. The cause was inferred from the code | **Open.** In a model, it sufficed that a late answer that a prompt one has overtaken limits only its own tenant and partitions |
+| A dominant tenant was limited whenever the others' p90 rose by 8 ms | Two tenants got 7,300 to 8,200 of 10,000 table writes a second from idle nodes with a noisy disk. The trace had the limit at 37 to 290 | It does not shrink while the data thread is under 60% busy, unless the writes are large |
+| The same, where commits take 55 ms | On 12 small machines, commits waited in gateways for up to 2 s while replication took a steady 55 ms. The cause was inferred too | **Open.** In a model, it sufficed to let the tenant double the others' usual p90 |
+| Each answer searched all waiting flows | 11% of an overloaded session's CPU | After a search that finds nothing, the next waits for a few answers. Not measured |
+
+The second change has a unit test, but **no gain was shown on a cluster.** When the two tenants' run was repeated, the disk was quiet, and every variant carried the load at a p99 of 18 to 21 ms.
+A dominant tenant at a round trip of 40 ms did not show the third fault on one machine.
