@@ -152,7 +152,11 @@ async fn choose_cut_with_views(
     // The hold keeps the definition of a view that is dropped just after the cut.
     let definitions = DefinitionHistory::hold(lease).await?;
     let cut = choose_cut(lease, tenant).await?;
-    let mut views = definitions.read_at(cut.timestamp).await?;
+    let revisions = cut.collections.iter().map(|(it, description)| (it.id(), description.revision));
+    let revisions = HashSet::<_>::from_iter(revisions);
+    let has_taken_effect =
+        |view: &ViewDefinition| revisions.contains(&(view.output.id, view.revision));
+    let mut views = definitions.read_at(cut.timestamp, has_taken_effect).await?;
     let mut present: HashSet<_> = cut.collections.iter().map(|(it, _)| it.id()).collect();
     views.retain(|view| present.contains(&view.output.id));
     if tenant.is_some() {

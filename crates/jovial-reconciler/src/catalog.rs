@@ -20,8 +20,8 @@ use serde::de::DeserializeOwned;
 
 use crate::creation_hold::CreationHold;
 use crate::definition::{
-    DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
-    get_views_table_spec, validate_cluster_name,
+    DefinitionRecord, decode_definitions, decode_records, encode_record,
+    get_assignments_table_spec, get_views_table_spec, validate_cluster_name,
 };
 use crate::drops::complete_drop;
 use crate::replacement::remove_predecessor;
@@ -301,7 +301,12 @@ impl DefinitionHistory {
     }
 
     /// Returns the definitions at `timestamp`, also those whose outputs were hidden or dropped.
-    pub async fn read_at(self, timestamp: Timestamp) -> Result<Vec<ViewDefinition>> {
+    /// `has_taken_effect` is as for [`decode_definitions`].
+    pub async fn read_at(
+        self,
+        timestamp: Timestamp,
+        has_taken_effect: impl Fn(&ViewDefinition) -> bool,
+    ) -> Result<Vec<ViewDefinition>> {
         let table = self.client.resolve_collection(&get_views_table_spec().name).await;
         let Some(table) = ignore_not_found(table)? else { return Ok(Vec::new()) };
         if self.client.describe_collection(&table).await?.created_at > timestamp {
@@ -309,7 +314,7 @@ impl DefinitionHistory {
         }
         let snapshot =
             self.client.read(&[ReadTarget::all(&table)], ReadTime::At(timestamp)).await?;
-        Ok(decode_records(snapshot.rows(0)))
+        Ok(decode_definitions(snapshot.rows(0), has_taken_effect))
     }
 }
 

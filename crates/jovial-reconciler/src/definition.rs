@@ -202,9 +202,16 @@ fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
     serde_json::from_slice(value).map_err(reject)
 }
 
-/// Decodes rows of the table `system/views`.
-pub fn decode_definitions<'a>(rows: impl IntoIterator<Item = Row<'a>>) -> Vec<ViewDefinition> {
-    decode_records(rows)
+/// Decodes rows of the table `system/views`. A view that is being replaced has its old definition,
+/// unless `has_taken_effect` is true for the new one.
+pub fn decode_definitions<'a>(
+    rows: impl IntoIterator<Item = Row<'a>>,
+    has_taken_effect: impl Fn(&ViewDefinition) -> bool,
+) -> Vec<ViewDefinition> {
+    let select_effective = |DefinitionRecord { view, predecessor, .. }| {
+        predecessor.filter(|_| !has_taken_effect(&view)).unwrap_or(view)
+    };
+    decode_records(rows).into_iter().map(select_effective).collect()
 }
 
 /// Decodes the rows of a system table. Logs and skips those that it cannot decode, so that one of

@@ -298,7 +298,7 @@ impl Planner<'_> {
         let needs_history =
             !is_source || !(it.is_derived || held_since <= start.max(it.created_at));
         let has_rows = exists && (is_continuous || is_source || first < upper);
-        let state = CollectionState {
+        let mut state = CollectionState {
             retention: it.retention,
             created_at: it.created_at,
             dropped_at: it.dropped_at,
@@ -308,6 +308,10 @@ impl Planner<'_> {
             is_ahead: is_source && it.upper > it.closed.next(),
             ..CollectionState::clone(&previous)
         };
+        if *state.revisions.get_latest() != it.revision {
+            state.revisions.forget_through(start);
+            state.revisions.push(timestamp, it.revision);
+        }
         // A recovery that has lost the creation repeats it later, so `created_at` is no bound here.
         if it.lost_until > start {
             let cause = format!("{} may have lost changes in a forced recovery", state.name);
@@ -402,6 +406,7 @@ impl CollectionState {
             origin: None,
             gaps: Vec::new(),
             is_ahead: false,
+            revisions: Versions::default(),
         }
     }
 }

@@ -187,7 +187,10 @@ impl<'a> Selection<'a> {
         let existing = state.collections.iter().filter(|(_, it)| it.exists_at(timestamp));
         let foreign = state.foreign_collections.iter().filter(|(_, exists)| **exists);
         let present = HashSet::from_iter(existing.map(|it| *it.0).chain(foreign.map(|it| *it.0)));
-        let mut views = decode_definitions(definitions.finish().iter());
+        let mut views = decode_definitions(definitions.finish().iter(), |view| {
+            let output = state.collections.get(&view.output.id);
+            output.is_some_and(|it| it.has_revision(view.revision, timestamp))
+        });
         views.retain(|view| indexes.contains_key(&view.output.id));
         let records = records
             .into_iter()

@@ -21,7 +21,7 @@ use jovial_client::{
     ReadTime, Timestamp,
 };
 use jovial_cluster::Signal;
-use jovial_services::CancellationToken;
+use jovial_services::{CancellationToken, ExternalWorkload, begin_replacement};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -637,6 +637,60 @@ async fn restore_the_future_gaps_of_a_source_and_keep_stopped_views_stopped() {
     // The times that the saved source answered for in advance need the new history version.
     let past = present.0.to_string();
     cluster.run_with_input(&["read", "copy/events", "--at", &past], "").expect_error("compacted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_the_definition_that_is_in_effect_during_a_replacement() {
+    let cluster = TestCluster::start(1);
+    let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
+    let client = lease.client();
+    let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
+    cluster.run(&["collection", "create", "t/old", "t/new"]);
+    cluster.run(&["collection", "create", "t/unwritten", "--kind", "source"]);
+    cluster.commit_row("t/old", "old", "");
+    cluster.commit_row("t/new", "new", "");
+    let backup = start_backup(&cluster, &location);
+    // No caller waits for the replacements, so each view keeps both definitions.
+    let cases = [
+        ("failed", "median", "t/new", "old"),
+        ("pending", "union", "t/unwritten", "old"),
+        ("replaced", "union", "t/new", "new"),
+    ];
+    for (name, ..) in cases {
+        let name = format!("t/{name}");
+        cluster.run(&[
+            "view",
+            "create",
+            &name,
+            "--cluster",
+            "c1",
+            "--op",
+            "union",
+            "--input",
+            "t/old",
+        ]);
+    }
+    for (name, plan, input, _) in cases {
+        let (name, inputs) = (format!("t/{name}"), [input.to_owned()]);
+        begin_replacement(&lease, &ExternalWorkload, &name, plan, &inputs).await.unwrap();
+    }
+    wait_until("the replacement", || cluster.read_keys("t/replaced") == ["new"]);
+    let (timestamp, single) =
+        (client.get_timestamp().await.unwrap().0, get_path(&cluster, "single"));
+    cluster.run(&["backup", &single]);
+    wait_for_coverage(&backup, timestamp);
+
+    cluster.run(&["restore", &single, "--tenant", "t", "--as", "single"]);
+    restore_tenant(&cluster, &location, timestamp, "continuous").expect_success();
+    for tenant in ["single", "continuous"] {
+        for (name, _, _, expected) in cases {
+            assert_eq!(
+                cluster.read_keys(&format!("{tenant}/{name}")),
+                [expected],
+                "{tenant}/{name}"
+            );
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
