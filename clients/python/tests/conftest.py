@@ -45,6 +45,18 @@ class Cluster:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         (pid,) = [entry["pid"] for entry in processes if entry["address"] == address]
         os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            # Other threads go on until the one that takes the signal gets a CPU.
+            wait_until(lambda: is_stopped(pid))
+
+
+def is_stopped(pid: int) -> bool:
+    for path in Path(f"/proc/{pid}/task").glob("*/status"):
+        # A thread may end meanwhile.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if "State:\tT" not in path.read_text():
+                return False
+    return True
 
 
 def wait_until(condition: Callable[[], object]) -> None:
