@@ -11,4 +11,5 @@
 - **Cost:** A zone whose excess is over 125 ms gets no leaderships back, instead of 250 ms. The threshold is relative, so where the
   other voters are over about 70 ms apart, a leader just below it can still delay such calls by 5 s.
 - **Tests:** `replace_leader_whose_round_trip_is_just_under_half_a_second`, `change_leader_at_most_once_at_any_distance_of_its_zone` and
-  `keep_leader_whose_round_trip_rises_in_bursts`.
+  `stop_returning_leadership_to_voter_whose_round_trip_rises_in_bursts`.
+- **Since then:** The [failure detector](../failure-detector.md) has replaced these margins with one of 25 ms, so a burst can move the leadership.
