@@ -49,4 +49,6 @@ under many views was not measured.
 
 - The order in which replicas move to a joining worker seemed not to matter. A worker that replaces a crashed one joins before the old lease ends, so it got the failed
   views first, and they took the memory of a healthy one. The old placement had passed that test by the order of the names. Failed replicas now move last.
+- The output's revision seemed to prove a replacement. But a cancelled one can still take effect: its caller saw success, the replacement that had cancelled it
+  failed, and the view returned to the definition before both. A call now succeeds only once its predecessor is out of the row.
 - A storage quota refuses a staged difference as `overloaded`, not as `invalid`. So such a replacement waits instead of failing.

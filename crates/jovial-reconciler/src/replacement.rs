@@ -23,7 +23,10 @@ use crate::catalog::{
 use crate::creation_hold::CreationHold;
 use crate::definition::{DefinitionRecord, decode_records, encode_record, get_views_table_spec};
 use crate::replica::{Reports, read_reports};
-use crate::{ViewDefinition, ViewState, Workload, list_assignments, repair_views, retry_transient};
+use crate::{
+    Succession, ViewDefinition, ViewState, Workload, list_assignments, repair_views,
+    retry_transient,
+};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -122,7 +125,7 @@ pub async fn wait_for_replacement(lease: &Lease, view: &ViewDefinition) -> Resul
     Ok(())
 }
 
-/// Returns whether `view` has taken effect.
+/// Returns whether `view` has taken effect, and no call can restore its predecessor.
 async fn poll_replacement(lease: &Lease, view: &ViewDefinition) -> Result<bool> {
     let (client, name) = (lease.client(), &view.output.name);
     let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
@@ -131,11 +134,17 @@ async fn poll_replacement(lease: &Lease, view: &ViewDefinition) -> Result<bool> 
     let Some(record) = record.filter(|_| !description.is_dropped) else {
         return Err(Error::new(ErrorKind::NotFound, format!("view {name} was dropped")));
     };
-    if description.revision == view.revision {
-        if let Err(error) = remove_predecessor(lease, record).await {
-            tracing::warn!(%error, "leaving a replaced definition to a later call");
+    // A cancelled definition can take effect too, and its predecessor then replaces it again.
+    let is_defined = record.iter_definitions().any(|it| it.revision == view.revision);
+    if is_defined && description.revision == view.revision {
+        if record.get_succession(view) != Succession::Successor {
+            return Ok(true);
         }
-        return Ok(true);
+        let completed = DefinitionRecord::new(view.clone());
+        return match update_record(lease, record, &completed, |_| Ok(())).await {
+            Err(error) if error.kind == ErrorKind::Conflict => Ok(false),
+            result => result.map(|()| true),
+        };
     }
     if record.view.revision != view.revision {
         let message = format!("another call has changed the definition of view {name}");

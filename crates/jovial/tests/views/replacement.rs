@@ -144,6 +144,31 @@ async fn complete_replacement_without_its_caller_and_never_return_to_the_predece
 }
 
 #[tokio::test]
+async fn report_conflict_for_replacement_that_took_effect_after_its_cancellation() {
+    let mut fixture = Fixture::start().await;
+    let [_, worker] = fixture.start_cluster().await;
+    let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
+    let predecessors = list_views(&client).await.unwrap();
+    let cancelled = fixture.begin_replacement("union", &["t/input"]).await.unwrap();
+    let get_revision = async || client.describe_collection(&fixture.view).await.unwrap().revision;
+    wait_until("the replacement", async || get_revision().await == cancelled.revision).await;
+    fixture.send_signal(worker, Signal::SIGSTOP);
+
+    // This is the write of a cancellation that read the revision just before the replacement.
+    let table = client.resolve_collection("system/views").await.unwrap();
+    let snapshot = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.unwrap();
+    let mut transaction = lease.begin_transaction();
+    for row in snapshot.rows(0) {
+        transaction.write(&table, row.key, row.value, -row.diff);
+    }
+    transaction.commit().await.unwrap();
+    define_views(&lease, &predecessors).await.unwrap();
+
+    let error = wait_for_replacement(&lease, &cancelled).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+}
+
+#[tokio::test]
 async fn keep_old_definition_if_new_one_is_refused_or_fails() {
     let mut fixture = Fixture::start().await;
     let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
