@@ -39,15 +39,17 @@ class Cluster:
         return [json.loads(line) for line in subprocess.check_output(command).splitlines()]
 
     def signal_session(self, index: int, signal_number: signal.Signals) -> None:
-        self.signal_process(self.sessions[index], signal_number)
+        self.signal_processes([self.sessions[index]], signal_number)
 
-    def signal_process(self, address: str, signal_number: signal.Signals) -> None:
+    def signal_processes(self, addresses: list[str], signal_number: signal.Signals) -> None:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        (pid,) = [entry["pid"] for entry in processes if entry["address"] == address]
-        os.kill(pid, signal_number)
+        pids = [entry["pid"] for entry in processes if entry["address"] in addresses]
+        assert len(pids) == len(addresses)
+        for pid in pids:
+            os.kill(pid, signal_number)
         if signal_number == signal.SIGSTOP:
             # Other threads go on until the one that takes the signal gets a CPU.
-            wait_until(lambda: is_stopped(pid))
+            wait_until(lambda: all(map(is_stopped, pids)), interval_secs=0.001)
 
 
 def is_stopped(pid: int) -> bool:
@@ -59,11 +61,11 @@ def is_stopped(pid: int) -> bool:
     return True
 
 
-def wait_until(condition: Callable[[], object]) -> None:
+def wait_until(condition: Callable[[], object], interval_secs: float = 0.1) -> None:
     deadline = time.monotonic() + WAIT_TIMEOUT_SECS
     while not condition():
         assert time.monotonic() < deadline, f"timed out: condition={condition}"
-        time.sleep(0.1)
+        time.sleep(interval_secs)
 
 
 @contextlib.contextmanager

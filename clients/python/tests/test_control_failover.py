@@ -51,7 +51,7 @@ def test_example_controller_counts_through_failures() -> None:
                 first.send_signal(signal.SIGCONT)
                 wait_for_line(first, "starting again")
                 commit_and_expect(3)
-                cluster.signal_process(cluster.store[0], signal.SIGKILL)
+                cluster.signal_processes([cluster.store[0]], signal.SIGKILL)
                 commit_and_expect(4)
                 cluster.signal_session(0, signal.SIGKILL)
                 commit_and_expect(5)
@@ -64,12 +64,12 @@ def test_keep_epoch_while_each_node_is_paused() -> None:
         leadership = client.open_lease("controller").campaign("service/controller")
         writer = leadership.open_writer(OUTPUT)
         for upper, address in enumerate(cluster.store, start=1):
-            cluster.signal_process(address, signal.SIGSTOP)
+            cluster.signal_processes([address], signal.SIGSTOP)
             try:
                 assert not leadership.wait_until_ended(4)
                 writer.append([], upper)
             finally:
-                cluster.signal_process(address, signal.SIGCONT)
+                cluster.signal_processes([address], signal.SIGCONT)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
@@ -113,11 +113,11 @@ def test_give_up_lease_that_its_session_cannot_renew() -> None:
         with ThreadPoolExecutor() as executor:
             standby = executor.submit(lease.campaign, role)
             for address in cluster.store:
-                cluster.signal_process(address, signal.SIGSTOP)
+                cluster.signal_processes([address], signal.SIGSTOP)
             try:
                 assert leadership.wait_until_ended(WAIT_TIMEOUT_SECS)
                 assert isinstance(standby.exception(WAIT_TIMEOUT_SECS), jovial.FencedError)
             finally:
                 for address in cluster.store:
-                    cluster.signal_process(address, signal.SIGCONT)
+                    cluster.signal_processes([address], signal.SIGCONT)
         assert client.open_lease("second").campaign(role, timeout=WAIT_TIMEOUT_SECS).epoch > epoch

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from conftest import WAIT_TIMEOUT_SECS, Cluster, start_cluster
+from conftest import WAIT_TIMEOUT_SECS, Cluster, start_cluster, wait_until
 
 import jovial
 
@@ -46,15 +46,25 @@ def test_end_listen_at_its_deadline(cluster: Cluster, table: str) -> None:
 
 def test_report_sent_commit_as_indeterminate() -> None:
     with start_cluster() as cluster, jovial.Client(cluster.sessions[0]) as client:
-        client.create_collections("t/table")
-        assert "timestamp" in call_session(cluster, "commit", [encode_commit("t/table")], "1M")[0]
         read = json.dumps({"targets": [{"collection": "t/table"}]}).encode()
-        for address in cluster.store:
-            cluster.signal_process(address, signal.SIGSTOP)
-        try:
-            (commit_result,) = call_session(cluster, "commit", [encode_commit("t/table")], "1S")
-            (read_result,) = call_session(cluster, "read", [read], "1S")
-        finally:
-            for address in cluster.store:
-                cluster.signal_process(address, signal.SIGCONT)
-        assert (commit_result["error"], read_result["error"]) == ("indeterminate", "unavailable")
+        commit = [encode_commit("t/table")]
+        client.create_collections("t/table")
+        assert "timestamp" in call_session(cluster, "commit", commit, "1M")[0]
+
+        def is_commit_sent() -> bool:
+            """A session that has already noticed the silence of every node sends nothing."""
+            expected_rows = client.read("t/table").rows
+            cluster.signal_processes(cluster.store, signal.SIGSTOP)
+            try:
+                (commit_result,) = call_session(cluster, "commit", commit, "1S")
+                (read_result,) = call_session(cluster, "read", [read], "1S")
+            finally:
+                cluster.signal_processes(cluster.store, signal.SIGCONT)
+            assert read_result["error"] == "unavailable"
+            if commit_result["error"] == "indeterminate":
+                return True
+            assert "no store node is reachable" in commit_result["message"]
+            assert client.read("t/table").rows == expected_rows
+            return False
+
+        wait_until(is_commit_sent)

@@ -134,7 +134,7 @@ def test_resume_exactly_after_session_ends(signal_number: signal.Signals) -> Non
             assert count >= first.committed_count
             assert count == first.committed_count or failure.type is jovial.IndeterminateError
             submit_counters(second, "t/table", range(count, count + 5000))
-            cluster.signal_process(cluster.store[0], signal.SIGKILL)
+            cluster.signal_processes([cluster.store[0]], signal.SIGKILL)
             submit_counters(second, "t/table", range(count + 5000, count + 10_000))
         assert read_rows(client, "t/table") == [(b"counter", b"%d" % (count + 9999), 1)]
 
