@@ -177,7 +177,7 @@ fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms() {
-    assert_commits_with_a_timeout_of_300_ms(10, Duration::from_millis(120));
+    assert_commits_with_a_timeout_of_300_ms(40, Duration::from_millis(120));
 }
 
 #[test]
