@@ -11,12 +11,12 @@ import re
 import subprocess
 from pathlib import Path
 
-VERSION = Path("crates/jovial-types/src/version.rs")
-CORE = Path("crates/jovial-core/src")
+VERSION = Path("crates/common/jovial-types/src/version.rs")
+CORE = Path("crates/store/jovial-core/src")
 PARTITION_FORMAT = CORE / "partition/stored/mod.rs"
 CONTROL_FORMAT = CORE / "control/stored.rs"
-WIRE_FORMAT = Path("crates/jovial-net/src/version.rs")
-PROTO = Path("crates/jovial-proto/src")
+WIRE_FORMAT = Path("crates/common/jovial-net/src/version.rs")
+PROTO = Path("crates/common/jovial-proto/src")
 
 
 def edit_file(path: Path, pattern: str, replacement: str) -> None:
@@ -102,7 +102,7 @@ def change_types(stored_version: int) -> None:
         PROTO / "admin.rs", r"pub struct NodeStatus \{", r"\g<0> pub sample: u64,"
     )
     edit_file(
-        Path("crates/jovial-store/src/admin.rs"),
+        Path("crates/store/jovial-store/src/admin.rs"),
         "mut status = NodeStatus {",
         r"\g<0> sample: 1,",
     )

@@ -1,7 +1,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/jovial-store/src/directory.rs"]
+#[path = "../../crates/store/jovial-store/src/directory.rs"]
 mod directory;
 
 use jovial_fuzz::{get_scratch_directory, write_seed};

@@ -7,4 +7,4 @@
 - **Fix:** a change of name or role ends the connections that the process has opened, and its leases. A session reports any
   refusal by the store as `unavailable`, so its callers also leave it when it is revoked.
 - **Tests:** `test_serve_callers_after_session_is_renamed` and `test_leave_session_that_store_has_revoked` in
-  `clients/python/tests/test_security.py`, and `end_own_connections_only_when_name_changes` in `crates/jovial-net/tests/expiry.rs`.
+  `clients/python/tests/test_security.py`, and `end_own_connections_only_when_name_changes` in `crates/common/jovial-net/tests/expiry.rs`.

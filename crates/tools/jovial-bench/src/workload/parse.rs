@@ -67,7 +67,7 @@ mod tests {
     use super::*;
     use crate::workload::{Action, Bounds};
 
-    const BRIEF: &str = include_str!("../../../../workloads/brief.toml");
+    const BRIEF: &str = include_str!("../../../../../workloads/brief.toml");
 
     fn parse_with(text: &str, overrides: &[&str]) -> Result<Workload> {
         Workload::parse(text, &overrides.iter().map(ToString::to_string).collect::<Vec<_>>())
@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn load_every_bundled_workload() {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../workloads");
         let entries = walkdir::WalkDir::new(directory).into_iter().map(Result::unwrap);
         for entry in entries.filter(|entry| entry.file_type().is_file()) {
             let workload = Workload::load(entry.path(), &[]).unwrap();

@@ -69,5 +69,5 @@ impl Dataflow for OperatorAdapter {
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/embedding.md")]
+#[doc = include_str!("../../../../docs/embedding.md")]
 struct EmbeddingGuide;

@@ -309,7 +309,9 @@ mod tests {
     #[test]
     fn match_the_wire_schema() {
         use crate::paced_stream::SnapshotFrame;
-        jovial_net::check_wire_schema::<super::PeerFrame, SnapshotFrame>("../jovial-net/schemas");
+        jovial_net::check_wire_schema::<super::PeerFrame, SnapshotFrame>(
+            "../../common/jovial-net/schemas",
+        );
     }
 
     #[test]

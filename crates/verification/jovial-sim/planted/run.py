@@ -17,11 +17,11 @@ from pathlib import Path
 from typing import Any
 
 DIRECTORY = Path(__file__).resolve().parent
-REPOSITORY = DIRECTORY.parents[2]
+REPOSITORY = DIRECTORY.parents[3]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
 BUILD_DIRECTORY = TARGET_DIRECTORY / "planted"
 CRATES = ["jovial-backup", "jovial-client", "jovial-core", "jovial-reconciler"]
-SWITCH_FILE = Path("crates/jovial-types/src/lib.rs")
+SWITCH_FILE = Path("crates/common/jovial-types/src/lib.rs")
 SWITCH = """
 pub fn is_planted(name: &str) -> bool {
     static NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
@@ -46,7 +46,7 @@ def read_sources() -> dict[Path, str]:
     paths = (
         path
         for crate in CRATES
-        for path in (REPOSITORY / "crates" / crate).rglob("*.rs")
+        for path in REPOSITORY.glob(f"crates/**/{crate}/**/*.rs")
     )
     relative_paths = (path.relative_to(REPOSITORY) for path in paths)
     return {

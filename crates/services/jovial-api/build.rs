@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use prost::Message;
 use protox::prost_reflect::{FieldDescriptor, Kind};
 
-const PROTO_DIRECTORY: &str = "../../proto";
+const PROTO_DIRECTORY: &str = "../../../proto";
 
 /// The fields that JSON must have, by message. Any other field defaults as in protobuf.
 const REQUIRED_FIELDS: &[(&str, &[&str])] = &[

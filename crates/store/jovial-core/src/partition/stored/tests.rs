@@ -4,7 +4,7 @@
 //! Only until a version is released, write its file again after a change:
 //!
 //! ```sh
-//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_4.bin
+//! export JOVIAL_GOLDEN_FILE=$PWD/crates/store/jovial-core/src/partition/stored/version_4.bin
 //! rm $JOVIAL_GOLDEN_FILE && touch $JOVIAL_GOLDEN_FILE
 //! cargo test -p jovial-core --lib partition::tests -- --test-threads 1
 //! ```
