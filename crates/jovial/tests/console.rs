@@ -366,7 +366,14 @@ async fn show_state_to_operators_only() {
         let directory =
             cluster.issue_credential("viewer", &role.parse().unwrap()).unwrap().unwrap();
         let security = Security::from_directory(&directory).unwrap();
-        for path in ["/", "/metrics", "/api/overview", "/api/frontiers", "/api/lookup/acme"] {
+        for path in [
+            "/",
+            "/metrics",
+            "/api/overview",
+            "/api/frontiers",
+            "/api/lookup/acme",
+            "/api/top/tenant/load",
+        ] {
             assert_eq!(
                 get_path(&security, &address, "localhost", path).await.0,
                 expected,
@@ -507,6 +514,49 @@ async fn look_up_tenant_and_collection_and_name_failed_view_in_browser() {
         let (section, _) = section.split_once("</section>").unwrap();
         assert!(expected.iter().all(|text| section.contains(text)), "{fragment}: {section}");
         assert!(!page.contains('\u{202e}'), "{page}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs chromium on the PATH"]
+async fn show_busiest_tenants_and_collections_in_browser() {
+    let (cluster, address) = start_cluster(1, false);
+    cluster.run(&["collection", "create", "noisy/<b>"]);
+    let write = serde_json::json!({"table": "noisy/<b>", "key": "k", "value": "v".repeat(100_000)});
+    let input = serde_json::json!({"writes": [write]}).to_string();
+    let deadline = Instant::now() + TIMEOUT;
+    let mut get_busiest = async |path: &str, pointer: &str, expected: &str| loop {
+        cluster.run_with_input(&["commit"], &input).expect_success();
+        let report: Value = wait_for_body(&address, path, "rows").await.parse().unwrap();
+        if report.pointer(pointer).is_some_and(|name| name == expected) {
+            break report;
+        }
+        assert!(Instant::now() < deadline, "{report}");
+    };
+    let tenants = get_busiest("/api/top/tenant/load", "/rows/0/name", "noisy").await;
+    let collections =
+        get_busiest("/api/top/collection/requests", "/rows/0/name", "noisy/<b>").await;
+    let lookup = get_busiest("/api/lookup/noisy", "/top/rows/0/name", "noisy/<b>").await;
+    let unknown_key =
+        get_path(&Security::plaintext(), &address, &address, "/api/top/tenant/x").await;
+    assert!(unknown_key.0 == 400 && unknown_key.1.contains("`load`"), "{unknown_key:?}");
+
+    // A report covers only 2 s, so the page gets the saved ones.
+    let prelude = format!(
+        r#"const reports = {{ "api/top/tenant/load": {tenants}, "api/top/collection/requests": {collections}, "api/lookup/noisy%2F": {lookup} }};
+        window.fetch = async (path) => path in reports ? {{ ok: true, json: async () => reports[path] }} : new Promise(() => {{}});
+        setTimeout(() => {{ topOptions.by.value = "collection"; topOptions.sort.value = "requests"; }}, 1500);"#
+    );
+    let url = write_page(&cluster, &address, &prelude).await + "#noisy";
+    for (duration_ms, section_id, expected) in [
+        (1000, "top", [">Busiest tenants<", ">noisy</a>"]),
+        (1000, "lookup", [">Busiest collections<", ">noisy/&lt;b&gt;</a>"]),
+        (3000, "top", [">Busiest collections<", ">noisy/&lt;b&gt;</a>"]),
+    ] {
+        let page = render_page(&cluster, &url, duration_ms);
+        let (_, section) = page.rsplit_once(&format!(r#"<div id="{section_id}""#)).unwrap();
+        let (section, _) = section.split_once("</section>").unwrap();
+        assert!(expected.iter().all(|text| section.contains(text)), "{section_id}: {section}");
     }
 }
 

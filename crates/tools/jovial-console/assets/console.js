@@ -224,7 +224,27 @@ function renderFrontiersError(message) {
   ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`));
 }
 
-function createLookupTables({ tenant, match_count: matchCount, collections, explanation }) {
+function createTopTable({ by, rows, total, missing_nodes: missingNodes }) {
+  const formatMillis = (seconds) => (seconds == null ? "–" : `${formatNumber(1000 * seconds)} ms`);
+  const table = createTable([...rows, total], {
+    [by === "tenant" ? "Busiest tenants" : "Busiest collections"]: (row) => (row === total ? "All" : createLink(row.name)),
+    Load: (row) => `${(100 * row.load_share).toFixed(1)}%`,
+    Cores: (row) => row.load_cores.toFixed(3),
+    "Writes/s": (row) => formatNumber(row.writes_per_sec),
+    "Written/s": (row) => formatBytes(row.written_bytes_per_sec),
+    "Reads/s": (row) => formatNumber(row.reads_per_sec),
+    "Read/s": (row) => formatBytes(row.read_bytes_per_sec),
+    Latency: (row) => formatMillis(row.latency_secs),
+    Longest: (row) => formatMillis(row.max_latency_secs),
+    Queueing: (row) => formatMillis(row.queue_secs),
+    "Refusals/s": (row) => formatNumber(row.refusals_per_sec),
+    Lag: (row) => formatSeconds(row.lag_secs),
+  });
+  const notes = Object.entries(missingNodes).map(([node, message]) => createElement("p", "attention", `The share of node ${node} is missing: ${message}`));
+  return createElement("div", "", table, ...notes);
+}
+
+function createLookupTables({ tenant, top, match_count: matchCount, collections, explanation }) {
   const formatQuota = (count, suffix = "") => (count == null ? "none" : formatBytes(count) + suffix);
   const formatStored = () => (tenant.stored_bytes == null ? "measured only with a quota" : formatBytes(tenant.stored_bytes));
   const tables = [
@@ -256,6 +276,8 @@ function createLookupTables({ tenant, match_count: matchCount, collections, expl
     }));
     if (explanation.holds.length) tables.push(createTable(explanation.holds, HOLD_COLUMNS));
   }
+  // A tenant's busiest collections go above its list, which can be long.
+  tables.splice(explanation ? tables.length : 1, 0, createTopTable(top));
   return tables;
 }
 
@@ -292,20 +314,27 @@ async function fetchReport(path) {
 }
 
 // Calls `renderError` when a request fails, and repeatedly while one is pending for `maxAgeMs`.
-async function pollReport(path, maxAgeMs, renderReport, renderError) {
+async function pollReport(getPath, maxAgeMs, renderReport, renderError) {
   const timer = setInterval(renderError, maxAgeMs - POLL_INTERVAL_MS, "The node has not answered yet.");
   try {
-    renderReport(await fetchReport(path));
+    renderReport(await fetchReport(getPath()));
   } catch (error) {
     renderError(error.message);
   }
   clearInterval(timer);
-  setTimeout(pollReport, POLL_INTERVAL_MS, path, maxAgeMs, renderReport, renderError);
+  setTimeout(pollReport, POLL_INTERVAL_MS, getPath, maxAgeMs, renderReport, renderError);
 }
 
-pollReport("api/overview", MAX_REPORT_AGE_MS, renderOverview, renderOverviewError);
+pollReport(() => "api/overview", MAX_REPORT_AGE_MS, renderOverview, renderOverviewError);
 // This report visits every collection, so it may take longer.
-pollReport("api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, renderFrontiersError);
+pollReport(() => "api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, renderFrontiersError);
+const topOptions = document.forms["top-options"].elements;
+pollReport(
+  () => `api/top/${topOptions.by.value}/${topOptions.sort.value}`,
+  MAX_REPORT_AGE_MS,
+  (report) => setContent("top", createTopTable(report)),
+  (message) => setNote("top", `Unknown: ${message}`),
+);
 
 document.forms.search.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -97,6 +97,7 @@ fn create_router(console: Arc<Console>) -> Router {
         .route("/api/overview", get(reports::get_overview))
         .route("/api/frontiers", get(reports::get_frontiers))
         .route("/api/lookup/{*name}", get(lookup::get_lookup))
+        .route("/api/top/{by}/{sort}", get(lookup::get_top))
         .route("/metrics", get(metrics::get_metrics))
         .with_state(console)
 }

@@ -1,11 +1,11 @@
-//! The report on one tenant or collection.
+//! The reports that a visitor selects: on one tenant or collection, and on the busiest.
 
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use jovial_client::diagnosis::format_variant;
+use jovial_client::diagnosis::{Grouping, SortKey, TopOptions, format_variant};
 use jovial_client::{Client, Collection, CollectionKind};
 use jovial_reconciler::{ViewStatus, list_view_statuses};
 use jovial_types::{Error, ErrorKind, Result};
@@ -14,11 +14,27 @@ use serde_json::{Value, json};
 use crate::Console;
 
 const MAX_LISTED_COLLECTIONS: usize = 100;
+const MAX_BUSIEST_ROWS: usize = 10;
 
 /// `name` is a collection, a tenant, or a tenant with a prefix of the names of its collections.
 pub async fn get_lookup(State(console): State<Arc<Console>>, Path(name): Path<String>) -> Response {
     let report = async { build_report(console.reports.get_client(&console).await?, &name).await };
-    match report.await {
+    respond_with_report(report.await)
+}
+
+pub async fn get_top(
+    State(console): State<Arc<Console>>,
+    Path((by, sort)): Path<(Grouping, SortKey)>,
+) -> Response {
+    let options = TopOptions { by, sort, tenant: None, limit: MAX_BUSIEST_ROWS };
+    let report = async {
+        Ok(json!(console.reports.get_client(&console).await?.report_top(&options).await?))
+    };
+    respond_with_report(report.await)
+}
+
+fn respond_with_report(report: Result<Value>) -> Response {
+    match report {
         Ok(report) => {
             ([(header::CONTENT_TYPE, "application/json")], report.to_string()).into_response()
         }
@@ -56,7 +72,14 @@ async fn build_report(client: &Client, name: &str) -> Result<Value> {
         }
         _ => None,
     };
+    let top_options = TopOptions {
+        by: Grouping::Collection,
+        tenant: Some(tenant_name.into()),
+        limit: MAX_BUSIEST_ROWS,
+        ..TopOptions::default()
+    };
     Ok(json!({
+        "top": client.report_top(&top_options).await?,
         "tenant": {
             "name": tenant_name,
             "collection_count": tenant.collection_count,
