@@ -23,7 +23,7 @@ def mask_identifiers(text: str) -> list[str]:
     return re.sub(r'(?<="history_version":)\d+|\d{16}|(?<="hold":)\d+', "N", text).splitlines()
 
 
-@pytest.mark.parametrize("page", ["control-api.md", "session-api.md", "views.md"])
+@pytest.mark.parametrize("page", ["control-api.md", "session-api.md", "tutorial.md", "views.md"])
 def test_shell_examples_print_documented_output(cluster: Cluster, page: str) -> None:
     blocks = re.findall(r"```console\n(.*?)```", read_page(page, cluster), re.DOTALL)
     lines = "".join(blocks).splitlines()
