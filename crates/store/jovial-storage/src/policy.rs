@@ -16,8 +16,8 @@ const MIN_INPUT_COUNT: usize = 8;
 /// rewritten at most once each time that its group grows by this factor.
 const MIN_GROWTH_FACTOR: u64 = 5;
 /// The rate at which a busy group is rewritten to free a modest amount of garbage.
-const LEISURELY_BYTES_PER_SEC: u64 = 1 << 20;
-const MIN_LEISURELY_INTERVAL: Duration = Duration::from_secs(60);
+const BACKGROUND_BYTES_PER_SEC: u64 = 1 << 20;
+const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The rate of compaction on a node without writes, which leaves most of a slow disk free.
 const MIN_COMPACTION_BYTES_PER_SEC: u64 = 24 << 20;
@@ -91,10 +91,11 @@ impl SpaceEstimate {
     }
 
     pub fn justifies_full_merge(&self, activity: GroupActivity) -> bool {
-        let leisurely_interval = Duration::from_secs(self.total_bytes / LEISURELY_BYTES_PER_SEC);
+        let background_interval = Duration::from_secs(self.total_bytes / BACKGROUND_BYTES_PER_SEC);
         let garbage_percent_limit = if activity.is_eager {
             5
-        } else if activity.time_since_full_merge > leisurely_interval.max(MIN_LEISURELY_INTERVAL) {
+        } else if activity.time_since_full_merge > background_interval.max(MIN_BACKGROUND_INTERVAL)
+        {
             20
         } else {
             70

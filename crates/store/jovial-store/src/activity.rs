@@ -130,7 +130,8 @@ fn sum_rows<'a>(rows: impl Iterator<Item = (&'a str, Activity)>) -> Rows {
 
 impl Snapshot {
     fn new(member: &Member, parts: Vec<(CollectionId, Activity)>) -> Self {
-        let add_name = |(id, activity)| Some((member.gate.get_collection_name(id)?, activity));
+        let add_name =
+            |(id, activity)| Some((member.request_filter.get_collection_name(id)?, activity));
         let parts = Vec::from_iter(parts.into_iter().filter_map(add_name));
         let collections = sum_rows(parts.iter().map(|(name, it)| (&**name, *it)));
         let tenants = sum_rows(collections.iter().map(|(name, it)| (get_tenant(name), *it)));

@@ -1,4 +1,4 @@
-//! One client connection: decodes its requests, passes them through the gate and routes them.
+//! One client connection: decodes its requests, passes them through the request filter and routes them.
 //!
 //! A frame that cannot be decoded is answered with request id 0, and ends the connection.
 
@@ -247,8 +247,11 @@ impl ClientConnection {
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
         let member = get_member(&self.node)?;
-        let permit =
-            member.gate.check_control_request(&self.client.requester, &mut request, frame_bytes)?;
+        let permit = member.request_filter.check_control_request(
+            &self.client.requester,
+            &mut request,
+            frame_bytes,
+        )?;
         self.node.counters.heartbeats.fetch_add(self.is_heartbeat.into(), Ordering::Relaxed);
         let responder = Responder::new(self.client.clone(), id, Some(permit));
         member.planes.control.push(Event::ControlRequest(responder, request));
@@ -262,7 +265,7 @@ impl ClientConnection {
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
         let (member, requester) = (get_member(&self.node)?, &self.client.requester);
-        let permit = member.gate.check_data_request(
+        let permit = member.request_filter.check_data_request(
             requester,
             &mut self.verified_tokens,
             &mut request,
@@ -306,7 +309,7 @@ impl ClientConnection {
             }
         };
         let (requester, partitions) = (&self.client.requester, request.partitions());
-        let masked_collections = member.gate.check_subscription(requester, partitions)?;
+        let masked_collections = member.request_filter.check_subscription(requester, partitions)?;
         // The mirror would look for a replica of it again and again.
         let group_count = member.topology.borrow().groups.len();
         if let Some(unknown) = partitions.iter().find(|it| it.partition.0 as usize >= group_count) {

@@ -1,6 +1,6 @@
 //! How a node gets its identity.
 //!
-//! A blank node never creates a cluster by itself. It waits until `jovial init` makes it a founder,
+//! A blank node never creates a cluster by itself. It waits until `jovial init` makes it an initial voter,
 //! or until a seed reports a cluster. In that cluster it takes the id of its advertised address,
 //! which is the case of a wiped disk, or else registers as a new node, once the cluster has
 //! reached it at that address.

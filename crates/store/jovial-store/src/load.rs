@@ -56,7 +56,7 @@ pub async fn measure_load(member: Arc<Member>, counters: Arc<Counters>) {
             stored_bytes = led.map(|it| (it.partition, measure(it.partition))).collect();
         }
         // The round after the last quota was removed ends the scans.
-        if std::mem::replace(&mut has_quotas, member.gate.has_quotas()) || has_quotas {
+        if std::mem::replace(&mut has_quotas, member.request_filter.has_quotas()) || has_quotas {
             let tenant_bytes = measure_tenants(&member, &partitions);
             member
                 .planes
@@ -79,13 +79,13 @@ async fn sample_data_thread(member: &Member) -> (Instant, ThreadTimes) {
 /// Followers track the live sizes too, so that a new leader reports them at once, and without garbage.
 fn measure_tenants(member: &Member, partitions: &[PartitionStats]) -> TenantBytes {
     let get_priority = |collection| {
-        let is_over_quota = member.gate.is_over_storage_quota(collection)?;
+        let is_over_quota = member.request_filter.is_over_storage_quota(collection)?;
         Some(if is_over_quota { ScanPriority::Urgent } else { ScanPriority::Normal })
     };
     let measure = |stats: &PartitionStats| {
         let mut sizes = member.engine.track_live_sizes(stats.partition, get_priority);
         sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
-        (stats.partition, member.gate.sum_quota_bytes(&sizes))
+        (stats.partition, member.request_filter.sum_quota_bytes(&sizes))
     };
     partitions.iter().map(measure).collect()
 }

@@ -48,7 +48,7 @@ pub struct Member {
     pub planes: PlaneMailboxes,
     pub engine: Arc<Engine>,
     pub timestamp_marker: Arc<TimestampMarker>,
-    pub gate: RequestFilter,
+    pub request_filter: RequestFilter,
     pub reads: ReadPool,
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
@@ -148,8 +148,8 @@ impl Member {
             address_map: node.seed_client.address_map.clone(),
             topology: topology.subscribe(),
         });
-        let gate = RequestFilter::new(config.get_memory_share(16));
-        identity.secret.inspect(|secret| gate.set_secret(secret));
+        let request_filter = RequestFilter::new(config.get_memory_share(16));
+        identity.secret.inspect(|secret| request_filter.set_secret(secret));
         let snapshots = SnapshotSender::new(dialer.clone(), planes.clone(), config.snapshot_rate.0);
         Ok(Self {
             clock: node.clock,
@@ -158,7 +158,7 @@ impl Member {
             planes,
             engine,
             timestamp_marker: node.timestamp_marker.clone(),
-            gate,
+            request_filter,
             reads: ReadPool::start()?,
             snapshots: Arc::new(snapshots),
             log_commands: Mailbox::default(),
@@ -182,7 +182,7 @@ impl Member {
 
     /// Starts using the secret, and has it saved, so that leases do not depend on the catalog.
     pub fn set_secret(&self, secret: ClusterSecret) {
-        self.gate.set_secret(&secret);
+        self.request_filter.set_secret(&secret);
         self.identity.send_if_modified(|identity| identity.secret.replace(secret).is_none());
     }
 

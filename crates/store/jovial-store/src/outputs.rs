@@ -153,7 +153,7 @@ impl Executor {
                 .for_each(|it| self.storage.push(StorageTask::Command(group, it))),
             Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
             Output::Control(ControlOutput::Catalog(delta)) => {
-                member.gate.apply_catalog_delta(&delta)
+                member.request_filter.apply_catalog_delta(&delta)
             }
             Output::Control(ControlOutput::Topology(topology)) => {
                 drop(member.topology.send_replace(topology))
@@ -169,7 +169,7 @@ impl Executor {
         mut result: Result<Response, Rejection>,
     ) {
         if let Ok(Response::Control(response)) = &mut result {
-            self.member.gate.prepare_response(&responder.client.requester, response);
+            self.member.request_filter.prepare_response(&responder.client.requester, response);
         }
         let class = responder.get_write_class();
         self.writes.add_client(now, responder.respond(result), class);

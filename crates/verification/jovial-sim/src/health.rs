@@ -159,10 +159,10 @@ impl World {
             let starts_unaided = initial_topology.get_group(placement.group).is_none()
                 && replicas.clone().filter(|(_, it)| it.trust != Trust::Stale).count()
                     > placement.replicas.len() / 2;
-            let has_lost_founder = placement.is_new
+            let has_lost_initial_voter = placement.is_new
                 && !starts_unaided
                 && placement.replicas.iter().any(|node| self.nodes[node].is_retired);
-            let is_stuck = (has_lost_founder
+            let is_stuck = (has_lost_initial_voter
                 || self.environment.scenario.has_overlapping_disk_loss)
                 && replicas.clone().all(|(_, status)| status.leader.is_none());
             let is_vouching =

@@ -76,7 +76,7 @@ fn create_world(
     modify_scenario(&mut scenario);
     tracing::info!(seed, ?scenario);
     let create_address = |index| NodeAddress {
-        address: format!("founder-{index}:1"),
+        address: format!("initial-{index}:1"),
         zone: scenario.get_zone(index + 1),
     };
     let bootstrap = Bootstrap {

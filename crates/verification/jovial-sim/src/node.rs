@@ -81,7 +81,7 @@ pub struct Disk {
     snapshots: BTreeMap<GroupId, Snapshot>,
     topology: Topology,
     /// Whether it has the cluster's bootstrap parameters.
-    is_founder: bool,
+    is_initial_voter: bool,
     secret: Option<ClusterSecret>,
 }
 
@@ -177,12 +177,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// A founder has the cluster's `secret` from the start.
+    /// An initial voter has the cluster's `secret` from the start.
     pub fn new(id: NodeId, secret: Option<ClusterSecret>, topology: Topology) -> Self {
         Self {
             id,
             address: topology.get_node(id).expect("the node is registered").address.clone(),
-            disk: Disk { is_founder: secret.is_some(), secret, ..Disk::new(topology) },
+            disk: Disk { is_initial_voter: secret.is_some(), secret, ..Disk::new(topology) },
             trust: Trust::Stale,
             wall_offset_micros: 0,
             clock_rate_percent: 100,
@@ -273,7 +273,7 @@ impl Node {
                 Box::new(CounterPlane::new(&config, restored, &topology, environment)),
             )];
         }
-        let bootstrap = self.disk.is_founder.then(|| environment.bootstrap.clone());
+        let bootstrap = self.disk.is_initial_voter.then(|| environment.bootstrap.clone());
         let restored_control = restored.take_plane(PlaneKind::Control);
         let mut control =
             ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);

@@ -126,7 +126,7 @@ pub struct ReadReplica {
 }
 
 /// From this many read replicas on, the leader gets no share of the reads.
-pub const MIN_READ_REPLICAS_TO_SPARE_LEADER: usize = 3;
+pub const MIN_READ_REPLICAS_TO_EXCLUDE_LEADER: usize = 3;
 
 impl GroupPlacement {
     /// Iterates over the target voters and the read replicas.
@@ -141,8 +141,8 @@ impl GroupPlacement {
     /// Iterates over the nodes that should share the reads.
     pub fn iter_read_nodes(&self) -> impl Iterator<Item = NodeId> {
         let serving = self.read_replicas.iter().filter(|it| it.is_serving).map(|it| it.node);
-        let is_leader_spared = serving.clone().count() >= MIN_READ_REPLICAS_TO_SPARE_LEADER;
-        let is_spared = move |node: NodeId| is_leader_spared && node == self.preferred_leader;
-        self.replicas.iter().copied().filter(move |node| !is_spared(*node)).chain(serving)
+        let is_leader_excluded = serving.clone().count() >= MIN_READ_REPLICAS_TO_EXCLUDE_LEADER;
+        let is_excluded = move |node: NodeId| is_leader_excluded && node == self.preferred_leader;
+        self.replicas.iter().copied().filter(move |node| !is_excluded(*node)).chain(serving)
     }
 }

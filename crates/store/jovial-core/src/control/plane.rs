@@ -487,7 +487,7 @@ impl Groups {
             GroupId::AUTHORITY => self.authority.timeline().generation > 0,
             _ => self.catalog.view().version() > 0,
         };
-        // `jovial init` did not reach this founder, or it has lost its disk since. If no answer
+        // `jovial init` did not reach this initial voter, or it has lost its disk since. If no answer
         // arrives, the next leader asks again.
         if !is_initialized && context.bootstrap.is_none() {
             for node in &context.topology.nodes {

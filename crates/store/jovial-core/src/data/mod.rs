@@ -322,7 +322,7 @@ impl DataPlane {
         }
         // This process cannot have forgotten a write to a partition that had none when it started.
         for group in self.link.take_unused_partitions() {
-            if self.is_founder_missing(group) && self.replicas.vouch_for_replica(group) {
+            if self.is_initial_voter_missing(group) && self.replicas.vouch_for_replica(group) {
                 tracing::info!(%group, "starting a new partition without all of its voters");
             }
         }
@@ -396,7 +396,7 @@ impl DataPlane {
     }
 
     /// Returns whether the local replica of a new partition waits for a voter that it cannot reach.
-    fn is_founder_missing(&self, group: GroupId) -> bool {
+    fn is_initial_voter_missing(&self, group: GroupId) -> bool {
         self.link.catalog().topology().get_group(group).is_some_and(|placement| placement.is_new)
             && self.replicas.get_status(group).is_some_and(|status| {
                 status.trust == Trust::Unverified && !status.waiting_for.is_empty()
@@ -421,8 +421,9 @@ impl DataPlane {
         });
         let partitions = partitions.collect();
         let mut placements = self.link.catalog().topology().partitions().iter();
-        let read_token =
-            placements.any(|it| self.is_founder_missing(it.group)).then(|| self.link.read_token());
+        let read_token = placements
+            .any(|it| self.is_initial_voter_missing(it.group))
+            .then(|| self.link.read_token());
         let loads = self.build_load_reports(now);
         let report = NodeReport { partitions, is_stopping: self.is_stopping, read_token, loads };
         self.link.set_report(report);

@@ -29,7 +29,7 @@ impl NodeConfig {
 pub struct PayloadValidator {
     pub is_command_valid: fn(GroupId, &Bytes) -> bool,
     pub is_state_valid: fn(GroupId, &Bytes) -> bool,
-    /// Tells whether a valid command takes disk space for good. A full follower is spared those.
+    /// Tells whether a valid command takes disk space for good. A follower with a full disk is not sent those.
     pub adds_rows: fn(&Bytes) -> bool,
 }
 

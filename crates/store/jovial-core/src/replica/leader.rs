@@ -433,7 +433,7 @@ impl Leader {
             let is_optional = self.has_quorum(core, can_replace);
             let progress = self.followers.get_mut(&node).expect("the node is a follower");
             progress.is_optional = is_optional;
-            progress.set_spared(is_optional && get_level(node) == DiskLevel::Full);
+            progress.set_rows_withheld(is_optional && get_level(node) == DiskLevel::Full);
             if progress.is_active() && core.membership.voters.contains(&node) {
                 has_nearly_full_voter |= get_level(node) != DiskLevel::Normal;
                 needs_full_voter |= get_level(node) == DiskLevel::Full && !is_optional;
@@ -498,7 +498,7 @@ fn send_entries(
     {
         let retained = core.log.get_position(index - 1);
         let previous = retained.or_else(|| core.archive.find_position(index - 1));
-        // Only a snapshot brings a spared follower the drops that follow a withheld entry.
+        // Only a snapshot brings a follower with a full disk the drops that follow a withheld entry.
         let can_skip = progress.can_skip_withheld_entry(core.checkpoints.durable_index);
         let Some(previous) = previous.filter(|_| !can_skip) else {
             // A follower that has not answered in this term may be down, or have the entries after all.

@@ -55,7 +55,7 @@ pub struct Progress {
     /// The other members are an intact quorum.
     pub is_optional: bool,
     /// Its disk is full and it is optional, so it is sent no entry with rows.
-    is_spared: bool,
+    are_rows_withheld: bool,
     /// The first such entry that it lacks.
     withheld_index: Option<u64>,
     /// The delivered and pending snapshots since it was last close, or two consecutive transfers failed.
@@ -87,7 +87,7 @@ impl Progress {
             congested_ticks: 0,
             is_corrupt: false,
             is_optional: false,
-            is_spared: false,
+            are_rows_withheld: false,
             withheld_index: None,
             snapshot_count: 0,
             has_last_transfer_failed: false,
@@ -113,17 +113,17 @@ impl Progress {
         self.matched >= self.expected_index
     }
 
-    pub fn set_spared(&mut self, is_spared: bool) {
-        self.is_spared = is_spared;
-        self.withheld_index.take_if(|_| !is_spared);
+    pub fn set_rows_withheld(&mut self, are_rows_withheld: bool) {
+        self.are_rows_withheld = are_rows_withheld;
+        self.withheld_index.take_if(|_| !are_rows_withheld);
     }
 
-    /// Removes from `entries`, which start at `get_due_index`, those that a spared follower is not sent.
+    /// Removes from `entries`, which start at `get_due_index`, those that a follower with a full disk is not sent.
     pub fn withhold_entries(&mut self, entries: &mut Vec<Entry>, adds_rows: fn(&Bytes) -> bool) {
         // The follower may have the entries of a probe already.
         let is_probe = matches!(self.mode, Mode::Probe { .. }) && self.next > self.matched + 1;
         let has_rows = |entry: &Entry| entry.kind == EntryKind::Command && adds_rows(&entry.data);
-        if self.is_spared
+        if self.are_rows_withheld
             && !is_probe
             && let Some(offset) = entries.iter().position(has_rows)
         {
@@ -240,7 +240,7 @@ impl Progress {
     /// Sets the window by the follower's lag. `is_prompt` says that it answered the previous heartbeat.
     pub fn prepare_heartbeat(&mut self, last_index: u64, is_prompt: bool) {
         let is_close = self.is_close();
-        if is_close || self.is_spared {
+        if is_close || self.are_rows_withheld {
             self.snapshot_count = 0;
         }
         self.needs_probe = self.matched < last_index;

@@ -370,7 +370,7 @@ impl Raft {
             (request.kind == VoteKind::PreVote, origin.term > self.core.term);
         // No vote is repeated, even for the same node, which may have led that term and forgotten it.
         let is_open = is_later || (origin.term == self.core.term && self.core.vote.is_none());
-        // A founder votes in the first election only after it has created the first entry. Its vote
+        // An initial voter votes in the first election only after it has created the first entry. Its vote
         // is then evidence that its disk was not wiped: see `Replica::handle_message`.
         let is_premature = request.last.index == 1 && self.core.is_blank();
         if request.last < self.core.vote_floor

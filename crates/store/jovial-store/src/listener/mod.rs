@@ -169,7 +169,7 @@ fn send_node_addresses(connection: Connection, member: &Member) {
     let _ = connection.split(0).1.send(&Topology { groups: Vec::new(), ..topology.clone() });
 }
 
-/// A relay's credential opens no client connection, so the gate never sees its role.
+/// A relay's credential opens no client connection, so the request filter never sees its role.
 fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
     let role = &incoming.principal.role;
     let (is_allowed, action) = match incoming.hello.purpose {

@@ -88,7 +88,7 @@ fn assess_group(statuses: &[NodeStatus], group: GroupId) -> GroupCondition {
 /// A corrupt replica with a longer log competes too, once a peer's snapshot has repaired it.
 fn choose_survivor(statuses: &[NodeStatus], group: GroupId) -> Option<&str> {
     let replicas = list_replicas(statuses, group);
-    // A wiped founder recreates the first entry, so that entry alone is no copy of a group that had more.
+    // A wiped initial voter recreates the first entry, so that entry alone is no copy of a group that had more.
     let min_index = replicas.clone().map(|(_, replica)| replica.last_entry.1).max()?.clamp(1, 2);
     let usable =
         replicas.filter(|(_, replica)| !replica.is_corrupt && replica.last_entry.1 >= min_index);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_proto::control::{MIN_READ_REPLICAS_TO_SPARE_LEADER, Topology};
+use jovial_proto::control::{MIN_READ_REPLICAS_TO_EXCLUDE_LEADER, Topology};
 use jovial_proto::load::{LOAD_WINDOW, Load};
 use jovial_types::{GroupId, NodeId};
 
@@ -46,15 +46,15 @@ pub(super) struct PartitionCost {
 
 impl PartitionCost {
     pub fn new(load: &Load, read_replica_count: usize) -> Self {
-        let is_leader_spared = read_replica_count >= MIN_READ_REPLICAS_TO_SPARE_LEADER;
+        let is_leader_excluded = read_replica_count >= MIN_READ_REPLICAS_TO_EXCLUDE_LEADER;
         let reader_count =
-            PARTITION_REPLICA_COUNT + read_replica_count - usize::from(is_leader_spared);
+            PARTITION_REPLICA_COUNT + read_replica_count - usize::from(is_leader_excluded);
         let (apply, read) =
             (load.estimate_apply_cost(), load.estimate_read_cost() / reader_count as f32);
         let leader = apply
             + load.estimate_leader_cost()
             + load.estimate_send_cost() * read_replica_count as f32
-            + if is_leader_spared { 0.0 } else { read };
+            + if is_leader_excluded { 0.0 } else { read };
         Self { replica: apply + read, leader }
     }
 

@@ -62,7 +62,7 @@ impl DataPlane {
         let prefers_leader =
             !is_hot && read.needs_floor() && hot_until.is_none_or(|it| now.monotonic >= *it);
         let prefers_zone = !is_hot || self.link.timeline().is_distant();
-        let is_leader_spared = is_hot && !placement.iter_read_nodes().any(|node| node == leader);
+        let is_leader_excluded = is_hot && !placement.iter_read_nodes().any(|node| node == leader);
         let get_zone = |node| topology.get_node(node).map(|entry| &entry.zone);
         let (key, seed) =
             (SpreadKey::new(&read.query), u64::from(self.node.0) << 32 ^ caller.connection.0);
@@ -70,7 +70,7 @@ impl DataPlane {
             (
                 self.routes.is_slow(*node),
                 prefers_zone && get_zone(*node) != get_zone(self.node),
-                if *node == leader { is_leader_spared } else { prefers_leader },
+                if *node == leader { is_leader_excluded } else { prefers_leader },
                 !is_hot && !self.routes.is_neighbor(*node),
                 key.rank_node(seed, *node),
             )

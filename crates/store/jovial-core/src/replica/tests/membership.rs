@@ -99,7 +99,7 @@ fn elect_only_with_quorum_of_pending_membership() {
 }
 
 #[test]
-fn elect_first_leader_after_founders_voted_without_first_entry() {
+fn elect_first_leader_after_initial_voters_voted_without_first_entry() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     cluster.network.clear();
     cluster.set_target(&[1, 2, 3], true);
@@ -112,7 +112,7 @@ fn elect_first_leader_after_founders_voted_without_first_entry() {
 }
 
 #[test]
-fn withhold_first_vote_until_founder_has_first_entry() {
+fn withhold_first_vote_until_initial_voter_has_first_entry() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     cluster.network.clear();
     // Node 3 restarts while the group is not new, so it creates no first entry.
