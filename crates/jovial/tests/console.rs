@@ -525,7 +525,7 @@ async fn show_busiest_tenants_and_collections_in_browser() {
     let write = serde_json::json!({"table": "noisy/<b>", "key": "k", "value": "v".repeat(100_000)});
     let input = serde_json::json!({"writes": [write]}).to_string();
     let deadline = Instant::now() + TIMEOUT;
-    let mut get_busiest = async |path: &str, pointer: &str, expected: &str| loop {
+    let get_busiest = async |path: &str, pointer: &str, expected: &str| loop {
         cluster.run_with_input(&["commit"], &input).expect_success();
         let report: Value = wait_for_body(&address, path, "rows").await.parse().unwrap();
         if report.pointer(pointer).is_some_and(|name| name == expected) {
