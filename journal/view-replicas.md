@@ -51,4 +51,11 @@ under many views was not measured.
   views first, and they took the memory of a healthy one. The old placement had passed that test by the order of the names. Failed replicas now move last.
 - The output's revision seemed to prove a replacement. But a cancelled one can still take effect: its caller saw success, the replacement that had cancelled it
   failed, and the view returned to the definition before both. A call now succeeds only once its predecessor is out of the row.
+- A replica that recomputes seemed to need only the check that no other is current. But it chose its snapshot while the view had a gap, another replica then ended
+  the gap, and that one's restart left nobody current. The result was a second gap, over timestamps that it could have resumed. It now leaves a gap only at the upper
+  that it started from, or above another gap. That check reads the output, so it does not depend on the reports.
+- A failed replica took the end of the other's lease for the failure of all, until the controller had reassigned it. It now waits for that. Two more cases were found by
+  reading and have no test: a failed replica stayed failed while it caught up, and a pending successor did not wait for a predecessor that was resuming.
+- A cascade counted the inputs of both definitions, so dropping the input of a failed replacement dropped a healthy view and its readers. It now follows the definition
+  in effect, and removes the other.
 - A storage quota refuses a staged difference as `overloaded`, not as `invalid`. So such a replacement waits instead of failing.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use jovial_client::{GroupId, Quota};
 use jovial_proto::control::CatalogMutation;
 use jovial_services::{
-    ExternalWorkload, ViewState, begin_replacement, replace_view, wait_for_replacement,
+    DropMode, ExternalWorkload, ViewState, begin_replacement, drop_collections, replace_view,
+    wait_for_replacement,
 };
 
 use super::*;
@@ -240,4 +241,31 @@ async fn repair_view_whose_input_was_created_again() {
     fixture.commit_row().await;
     fixture.replace_view("count", &["t/input"]).await.unwrap();
     assert_eq!(fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap(), ["2"]);
+}
+
+#[tokio::test]
+async fn cancel_replacement_whose_input_is_dropped_by_a_cascade() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    let client = &fixture.fleet.client;
+    create_view(&fixture.fleet, "t/downstream", "c1", &["t/view"]).await;
+    let mut commits = Vec::new();
+    // The first replacement fails, and the others wait for their input.
+    for (plan, input) in [("median", "t/source"), ("union", "t/source"), ("union", "t/upstream")] {
+        let source =
+            client.create_collections(&[CollectionSpec::source("t/source")]).await.unwrap();
+        create_view(&fixture.fleet, "t/upstream", "c1", &["t/source"]).await;
+        let view = fixture.begin_replacement(plan, &["t/input", input]).await.unwrap();
+        let error = drop_collections(client, &source, DropMode::Restrict, |_| true).await;
+        assert_eq!(error.unwrap_err().kind, ErrorKind::Conflict);
+        let dropped = drop_collections(client, &source, DropMode::Cascade, |_| true).await;
+        assert_eq!(dropped.unwrap(), ["t/upstream"]);
+        let error = wait_for_replacement(&fixture.fleet.lease, &view).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+        commits.push(fixture.commit_row().await);
+        fixture.assert_history(&commits).await;
+    }
+    let input = std::slice::from_ref(&fixture.input);
+    let dropped = drop_collections(client, input, DropMode::Cascade, |_| true).await;
+    assert_eq!(dropped.unwrap(), ["t/view", "t/downstream"]);
 }

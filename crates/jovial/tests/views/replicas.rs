@@ -16,6 +16,8 @@ use super::*;
 pub(super) struct GatedWorkload {
     pub is_open: watch::Sender<bool>,
     pub is_failing: watch::Sender<bool>,
+    /// A dataflow has had to wait for `is_open`.
+    pub is_blocked: watch::Sender<bool>,
 }
 
 struct GatedDataflow(Box<dyn Dataflow>, watch::Receiver<bool>);
@@ -27,6 +29,7 @@ impl Workload for GatedWorkload {
 
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
         while !*self.is_open.borrow() {
+            self.is_blocked.send_replace(true);
             std::thread::sleep(Duration::from_millis(10));
         }
         let dataflow = OperatorWorkload.build_dataflow(view)?;
@@ -188,4 +191,54 @@ async fn leave_gap_only_while_every_replica_has_failed() {
         let read_latest = async || fixture.read_count(&fixture.view, ReadTime::Latest).await;
         wait_until("the recomputation", async || read_latest().await == expected).await;
     }
+}
+
+#[tokio::test]
+async fn resume_after_outdated_recomputation_while_other_replica_restarts() {
+    let mut fixture = Fixture::start().await;
+    set_replica_count(&fixture.fleet.lease, "c1", 2).await.unwrap();
+    fixture.fleet.spawn_controller("c1", &[]).unwrap();
+    let slow = fixture.start_gated_worker(true);
+    fixture.wait_for_replicas(1).await;
+    slow.is_failing.send_replace(true);
+    let failed_at = ReadTime::At(fixture.commit_row().await);
+    let error = fixture.read_count(&fixture.view, failed_at).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Compacted, "{error}");
+
+    // One replica begins to recompute, and another ends the gap before it.
+    slow.is_open.send_replace(false);
+    wait_until("the recomputation", async || *slow.is_blocked.borrow()).await;
+    slow.is_failing.send_replace(false);
+    let worker = fixture.fleet.spawn_worker("c1").unwrap();
+    fixture.wait_for_replicas(1).await;
+    fixture.send_signal(worker, Signal::SIGKILL);
+    let time = ReadTime::At(fixture.commit_row().await);
+    fixture.wait_for_replicas(0).await;
+    slow.is_open.send_replace(true);
+    assert_eq!(fixture.read_count(&fixture.view, time).await, Ok(vec!["2".into()]));
+}
+
+#[tokio::test]
+async fn leave_no_gap_until_the_controller_has_reassigned_a_lost_replica() {
+    let mut fixture = Fixture::start().await;
+    set_replica_count(&fixture.fleet.lease, "c1", 2).await.unwrap();
+    let controller = fixture.fleet.spawn_controller("c1", &[]).unwrap();
+    let worker = fixture.fleet.spawn_worker("c1").unwrap();
+    let failing = fixture.start_gated_worker(true);
+    fixture.wait_for_replicas(2).await;
+    fixture.fleet.spawn_worker("c1").unwrap();
+    let client = fixture.fleet.client.clone();
+    let count_workers = async || list_clusters(&client).await.unwrap()[0].worker_count;
+    wait_until("the spare worker", async || count_workers().await == 3).await;
+
+    fixture.send_signal(controller, Signal::SIGSTOP);
+    fixture.send_signal(worker, Signal::SIGKILL);
+    wait_until("the end of its lease", async || count_workers().await == 2).await;
+    failing.is_failing.send_replace(true);
+    let commits = [fixture.commit_row().await];
+    fixture.wait_for_replicas(0).await;
+    // The failed replica decides several times meanwhile.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    fixture.send_signal(controller, Signal::SIGCONT);
+    fixture.assert_history(&commits).await;
 }

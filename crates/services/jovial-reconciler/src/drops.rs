@@ -1,6 +1,6 @@
 //! Dropping views, and collections that views may read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, Lease,
@@ -16,7 +16,8 @@ use crate::{CollectionReference, ViewDefinition, list_views, repair_views};
 pub enum DropMode {
     /// It fails with `conflict`, unless it names those views too.
     Restrict,
-    /// It drops them, and the views that read those.
+    /// It drops them, and the views that read those. If only a pending replacement of a view reads
+    /// one, it cancels that replacement instead.
     Cascade,
     /// It ignores them, as [`Client::drop_collections`] does, so they fail.
     Force,
@@ -121,6 +122,10 @@ async fn mark_definitions(
     is_authorized: &(impl Fn(&str) -> bool + Sync),
 ) -> Result<Vec<CollectionReference>> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let revisions = fetch_replaced_revisions(lease.client()).await?;
+    let select_effective = |record: &DefinitionRecord| {
+        record.select_definition(revisions.get(&record.view.output.id).copied()).clone()
+    };
     let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
         let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
         let mut records = Vec::from_iter(snapshot.rows(0).filter_map(decode_row));
@@ -129,8 +134,9 @@ async fn mark_definitions(
         let mut dropped =
             Vec::from_iter(records.extract_if(.., |it| ids.contains(&it.1.view.output.id)));
         loop {
-            let is_reader =
-                |it: &mut (_, DefinitionRecord)| it.1.iter_inputs().any(|it| ids.contains(&it.id));
+            let is_reader = |it: &mut (_, DefinitionRecord)| {
+                select_effective(&it.1).inputs.iter().any(|it| ids.contains(&it.id))
+            };
             let readers = Vec::from_iter(records.extract_if(.., is_reader));
             if readers.is_empty() {
                 break;
@@ -139,6 +145,20 @@ async fn mark_definitions(
             check_readers(&outputs, mode, is_authorized)?;
             ids.extend(outputs.iter().map(|output| output.id));
             dropped.extend(readers);
+        }
+        records.retain(|(_, record)| record.iter_inputs().any(|it| ids.contains(&it.id)));
+        for (row, record) in records {
+            let effective = select_effective(&record);
+            if effective.revision != record.view.revision {
+                check_readers(&[&effective.output], mode, is_authorized)?;
+            }
+            transaction.write(&table, row.key, row.value, -row.diff);
+            transaction.write(
+                &table,
+                row.key,
+                &encode_record(&DefinitionRecord::new(effective)),
+                1,
+            );
         }
         let mut outputs = Vec::new();
         for (row, record) in dropped {
@@ -150,6 +170,19 @@ async fn mark_definitions(
         Ok(outputs)
     };
     Ok(lease.read_then_write(&[ReadTarget::all(&table)], plan).await?.1)
+}
+
+/// Returns the output's revision for each view that has two definitions.
+async fn fetch_replaced_revisions(client: &Client) -> Result<BTreeMap<CollectionId, u64>> {
+    let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
+    let replaced = records.iter().filter(|record| record.predecessor.is_some());
+    let ids = Vec::from_iter(replaced.map(|record| record.view.output.id));
+    let mut revisions = BTreeMap::new();
+    for output in client.find_collections(&ids).await?.into_iter().flatten() {
+        let description = ignore_not_found(client.describe_collection(&output).await)?;
+        revisions.extend(description.map(|it| (output.id(), it.revision)));
+    }
+    Ok(revisions)
 }
 
 /// Fails with `conflict` unless a drop in `mode` may take `readers` with it.

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use jovial_client::{CollectionDescription, Error, ErrorKind, Lease, LeaseId, Result};
+use jovial_client::{CollectionDescription, Error, ErrorKind, Lease, LeaseId, OwnerKind, Result};
 
 use crate::replica::{Reports, read_reports};
 use crate::{Assignment, Succession, ViewDefinition, list_assignments};
@@ -55,9 +55,14 @@ pub(super) async fn may_open_writer(
     let mut membership = client.watch_membership(Some(&view.cluster));
     let (reports, membership) =
         tokio::try_join!(read_reports(client, &view.cluster), membership.next_membership())?;
-    peers.retain(|peer| {
-        membership.members.iter().any(|it| it.lease == peer.worker && !it.is_leaving)
-    });
+    let members = || membership.members.iter().filter(|it| !it.is_leaving);
+    let peer_count = peers.len();
+    peers.retain(|peer| members().any(|it| it.lease == peer.worker));
+    // The controller is about to give a lost replica to another worker, which may resume it.
+    let has_controller = members().any(|it| it.kind == OwnerKind::Controller);
+    if purpose == Purpose::RefuseReads && peers.len() < peer_count && has_controller {
+        return Ok(false);
+    }
     let reports = Reports::from_iter(reports);
     let owner = output.writer.filter(|_| !output.is_writer_shared).map(|(_, lease)| lease);
     let get_priority = |worker: LeaseId| (owner == Some(worker), Reverse(worker));
@@ -70,6 +75,10 @@ pub(super) async fn may_open_writer(
         match purpose {
             Purpose::RefuseReads => !replica.has_failed() || replica.needs_writer || wins_tie,
             Purpose::Recompute if replica.is_current() => true,
+            // The predecessor has other inputs, so it may resume where this definition cannot.
+            Purpose::Recompute if is_pending && !is_same_definition && !replica.has_failed() => {
+                true
+            }
             _ => replica.needs_writer && (wins_tie || is_taking_over),
         }
     };

@@ -91,7 +91,7 @@ impl ReplicaReporter {
         self.update_replica(|it| *it = Replica { state: ViewState::Current, ..Replica::default() });
     }
 
-    /// The replica stays failed during its retries, until it is current.
+    /// The replica stays failed during its retries, until one has a write handle.
     pub fn report_failure(&self, error: &Error) {
         let state = ViewState::Failed { error: format_cause(error) };
         self.update_replica(|it| *it = Replica { state, ..Replica::default() });
@@ -108,8 +108,13 @@ impl ReplicaReporter {
         });
     }
 
-    pub fn report_needs_writer(&self, needs_writer: bool) {
-        self.update_replica(|replica| replica.needs_writer = needs_writer);
+    pub fn report_needs_writer(&self) {
+        self.update_replica(|replica| replica.needs_writer = true);
+    }
+
+    /// Reports that the replica has a write handle, and is behind another.
+    pub fn report_catching_up(&self) {
+        self.update_replica(|it| (it.state, it.needs_writer) = (ViewState::Hydrating, false));
     }
 
     fn update_replica(&self, update: impl FnOnce(&mut Replica)) {

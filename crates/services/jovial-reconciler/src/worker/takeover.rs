@@ -22,13 +22,15 @@ use crate::retry::RETRY_DELAY;
 use crate::{ViewDefinition, retry_transient};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Another replica that has not advanced the upper for this long may never reach the snapshot.
+const PEER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Takeover<'a> {
     pub lease: &'a Lease,
     pub view: &'a ViewDefinition,
     pub source: &'a Collection,
-    /// That of `source` before the replica chose its snapshot.
-    pub history_version: u64,
+    /// The description of `source` from which the replica chose its snapshot.
+    pub initial: &'a CollectionDescription,
     pub retraction_slots: &'a RetractionSlots,
     pub reporter: &'a ReplicaReporter,
 }
@@ -51,6 +53,7 @@ impl Takeover<'_> {
         let (mut exclusive, mut difference) = (None::<ViewOutput>, None::<Difference>);
         let (mut has_snapshot, mut is_compared) = (true, false);
         let (mut poll_interval, mut catch_up_duration) = (MIN_POLL_INTERVAL, Duration::MAX);
+        let mut last_progress = (Timestamp::MIN, Instant::now());
         loop {
             let description = self.describe_output().await?;
             let (upper, generation) = (description.upper, description.writer.map_or(0, |it| it.0));
@@ -99,6 +102,11 @@ impl Takeover<'_> {
                 (Contents::Unusable, _) => {}
             }
 
+            // The upper may have moved between the description and the opening of the handle.
+            if exclusive.is_some() && self.is_gap_avoidable(&description, snapshot_timestamp) {
+                let message = format!("another worker has ended the gap: upper={upper}");
+                return Err(Error::new(ErrorKind::Conflict, message));
+            }
             if let Some(mut output) = exclusive.take() {
                 match (contents, difference.take()) {
                     (Contents::Foreign, Some(difference)) => {
@@ -119,10 +127,19 @@ impl Takeover<'_> {
                 continue;
             }
 
-            self.reporter.report_needs_writer(true);
+            self.reporter.report_needs_writer();
             let purpose =
                 if upper < snapshot_timestamp { Purpose::Recompute } else { Purpose::Continue };
-            if self.may_open_writer(&description, purpose).await? {
+            if last_progress.0 != upper {
+                last_progress = (upper, Instant::now());
+            }
+            let is_resumable = self.is_gap_avoidable(&description, snapshot_timestamp);
+            let may_open = self.may_open_writer(&description, purpose).await?;
+            if may_open && is_resumable && last_progress.1.elapsed() > PEER_PROGRESS_TIMEOUT {
+                let message =
+                    format!("another worker has stopped below the snapshot: upper={upper}");
+                return Err(Error::new(ErrorKind::Conflict, message));
+            } else if may_open && !is_resumable {
                 let writer = self.lease.open_writer_if(self.source, generation).await;
                 exclusive = ignore_conflict(writer)?.map(|writer| self.build_output(writer));
             }
@@ -137,10 +154,16 @@ impl Takeover<'_> {
     async fn describe_output(&self) -> Result<CollectionDescription> {
         let describe = || self.lease.client().describe_collection(self.source);
         let description = retry_transient("describe the output", describe).await?;
-        if description.history_version != self.history_version {
+        if description.history_version != self.initial.history_version {
             return Err(Error::new(ErrorKind::Conflict, "the output has lost history"));
         }
         Ok(description)
+    }
+
+    /// Returns whether `snapshot` would leave a gap above contents that another replica has appended
+    /// since this one chose it. A new run can resume from those.
+    fn is_gap_avoidable(&self, output: &CollectionDescription, snapshot: Timestamp) -> bool {
+        output.upper < snapshot && output.upper != self.initial.upper && has_contents(output)
     }
 
     fn classify_contents(&self, output: &CollectionDescription, snapshot: Timestamp) -> Contents {

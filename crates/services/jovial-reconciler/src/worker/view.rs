@@ -229,7 +229,7 @@ impl ViewTask {
             lease: &self.lease,
             view,
             source: &source,
-            history_version: description.history_version,
+            initial: &description,
             retraction_slots: &self.retraction_slots,
             reporter: &self.reporter,
         };
@@ -248,7 +248,7 @@ impl ViewTask {
                 known_upper = output.upper();
                 match is_current {
                     true => self.reporter.report_current(),
-                    false => self.reporter.report_needs_writer(false),
+                    false => self.reporter.report_catching_up(),
                 }
             }
             self.panicked_at.take_if(|timestamp| *timestamp < upper);
