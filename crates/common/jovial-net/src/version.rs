@@ -8,16 +8,14 @@ use std::io;
 
 use bytes::Bytes;
 use jovial_proto::control::Topology;
-use jovial_proto::{Request, RequestFrame, ResponseFrame};
-use jovial_types::schema::{Converter, FormatHistory, Tracer};
+use jovial_proto::{Request, RequestFrame, ResponseFrame, WIRE_FORMAT};
+use jovial_types::schema::{Converter, Tracer};
 use jovial_types::{ClusterVersion, Error, ProcessVersion, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::relay::RouteFailure;
 use crate::{Hello, Purpose, Welcome};
-
-static FORMAT: FormatHistory = FormatHistory::new(&[(5, include_str!("../schemas/5.toml"))], &[]);
 
 const MAX_RELEASE_BYTES: usize = 64;
 
@@ -49,7 +47,7 @@ impl Greeting {
     /// `root` is the name of the message's type in the schemas.
     pub fn new(root: &str, message: &impl Serialize) -> Self {
         let encode = |version| {
-            let bytes = FORMAT.encode((root, version), &[], message).ok()?;
+            let bytes = WIRE_FORMAT.encode((root, version), &[], message).ok()?;
             Some((ClusterVersion(version), bytes.into()))
         };
         Self {
@@ -81,7 +79,7 @@ impl Greeting {
                 local.release
             )));
         };
-        let message = FORMAT.decode((root, version.0), bytes);
+        let message = WIRE_FORMAT.decode((root, version.0), bytes);
         let describe =
             || Error::invalid(format!("malformed handshake: message={root}, version={version}"));
         Ok((message.ok_or_else(describe)?, remote))
@@ -121,8 +119,8 @@ impl FrameRoots {
         match remote.get_common_version() {
             ClusterVersion::LATEST => [None, None],
             ClusterVersion(version) => [
-                FORMAT.find_upgrade(self.received, version),
-                FORMAT.find_downgrade(self.sent, version),
+                WIRE_FORMAT.find_upgrade(self.received, version),
+                WIRE_FORMAT.find_downgrade(self.sent, version),
             ]
             .map(|converter| Some(converter.expect("a version has the frames of its purposes"))),
         }
@@ -134,7 +132,7 @@ pub fn check_request_version(request: &Request, cluster_version: ClusterVersion)
     if cluster_version >= ClusterVersion::LATEST {
         return Ok(());
     }
-    FORMAT.encode(("Request", cluster_version.0), &[], request).map(drop).map_err(|error| {
+    WIRE_FORMAT.encode(("Request", cluster_version.0), &[], request).map(drop).map_err(|error| {
         Error::invalid(format!(
             "the request needs `jovial upgrade finalize`: cluster_version={cluster_version}: {error}"
         ))
@@ -150,7 +148,7 @@ pub fn find_version_error(error: &io::Error) -> Option<Error> {
 pub fn check_wire_schema<PeerFrame: DeserializeOwned, SnapshotFrame: DeserializeOwned>(
     directory: &str,
 ) {
-    assert_eq!(FORMAT.latest_version(), ClusterVersion::LATEST.0);
+    assert_eq!(WIRE_FORMAT.latest_version(), ClusterVersion::LATEST.0);
     let tracer = Tracer::default()
         .add_root::<Hello>("Hello")
         .add_root::<Result<Welcome>>("Welcome")
@@ -163,7 +161,7 @@ pub fn check_wire_schema<PeerFrame: DeserializeOwned, SnapshotFrame: Deserialize
         .add_root::<SnapshotFrame>("SnapshotFrame")
         .add_root::<Topology>("Topology")
         .add_root::<crate::multiplexer::Frame>("MultiplexerFrame");
-    FORMAT.check_schema(&tracer.finish(), directory);
+    WIRE_FORMAT.check_schema(&tracer.finish(), directory);
 }
 
 #[cfg(test)]

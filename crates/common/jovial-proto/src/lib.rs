@@ -18,6 +18,7 @@ pub mod lock;
 mod principal;
 pub mod read;
 mod rejection;
+mod wire_format;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ pub use collection_times::CollectionTimes;
 pub use lease_token::LeaseToken;
 pub use principal::{Principal, Role};
 pub use rejection::{Refusal, Rejection};
+pub use wire_format::WIRE_FORMAT;
 
 /// A request, with an `id` that is unique on its connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]

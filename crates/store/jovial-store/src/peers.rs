@@ -310,7 +310,7 @@ mod tests {
     fn match_the_wire_schema() {
         use crate::paced_stream::SnapshotFrame;
         jovial_net::check_wire_schema::<super::PeerFrame, SnapshotFrame>(
-            "../../common/jovial-net/schemas",
+            "../../common/jovial-proto/schemas",
         );
     }
 

@@ -16,7 +16,7 @@ impl fmt::Debug for ClusterSecret {
 }
 
 /// The parameters of a new cluster. Every initial node gets the same.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bootstrap {
     pub cluster_id: u64,
     pub secret: ClusterSecret,
@@ -27,6 +27,14 @@ pub struct Bootstrap {
     /// The highest that all of `nodes` support.
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+}
+
+impl Default for Bootstrap {
+    /// Has the latest cluster version, like a new cluster of this binary.
+    fn default() -> Self {
+        let (cluster_id, secret, nodes, floors) = Default::default();
+        Self { cluster_id, secret, nodes, floors, cluster_version: ClusterVersion::LATEST }
+    }
 }
 
 /// Bounds on what an earlier cluster issued. A new cluster issues only higher values.

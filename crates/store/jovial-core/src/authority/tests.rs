@@ -57,11 +57,17 @@ impl TestAuthority {
                 .map(|(principal, request)| (principal.into(), request))
                 .collect(),
         };
-        let result = self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch)).pop();
+        let result = self.apply_batch(batch).pop();
         assert!(self.state.leases.values().all(|lease| lease.expiry < self.state.timeline.ceiling));
         let usage = self.state.leases.values().map(|lease| 1 + lease.campaigns.count_waiting());
         assert_eq!(self.state.shares.total(), usage.sum::<usize>());
         result
+    }
+
+    fn apply_batch(&mut self, batch: Batch) -> Vec<Result<ControlResponse>> {
+        crate::control::apply_recorded(&mut self.state, Command::Batch(batch), |state, command| {
+            state.apply_command(StoredVersion::CURRENT, command)
+        })
     }
 
     fn send_batch(
@@ -72,7 +78,7 @@ impl TestAuthority {
         let requests = requests.into_iter().map(|request| (principal.into(), request)).collect();
         let batch =
             Batch { lead: Duration::ZERO, present: self.present, requests, ..Batch::default() };
-        self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch))
+        self.apply_batch(batch)
     }
 
     fn send(&mut self, request: AuthorityRequest) -> Result<ControlResponse> {
@@ -435,5 +441,11 @@ fn match_the_stored_schema() {
 #[test]
 fn replay_stored_version_3() {
     let file = include_bytes!("../control/golden/authority.v3");
+    crate::control::replay_golden_steps(file, AuthorityState::apply_command);
+}
+
+#[test]
+fn replay_stored_version_4() {
+    let file = include_bytes!("../control/golden/authority.v4");
     crate::control::replay_golden_steps(file, AuthorityState::apply_command);
 }

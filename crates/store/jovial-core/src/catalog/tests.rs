@@ -50,7 +50,10 @@ impl TestCatalog {
     }
 
     pub fn apply(&mut self, action: Action) -> Result<ControlResponse> {
-        self.state.apply_entry(1, &Command { timestamp: Timestamp(1), action }.encode())
+        let command = Command { timestamp: Timestamp(1), action };
+        crate::control::apply_recorded(&mut self.state, command, |state, command| {
+            state.apply_entry(1, &command.encode())
+        })
     }
 
     pub fn mutate(&mut self, mutation: CatalogMutation) -> Result<ControlResponse> {
@@ -684,6 +687,12 @@ fn match_the_stored_schema() {
 #[test]
 fn replay_stored_version_3() {
     let file = include_bytes!("../control/golden/catalog.v3");
+    crate::control::replay_golden_steps(file, CatalogState::apply_command);
+}
+
+#[test]
+fn replay_stored_version_4() {
+    let file = include_bytes!("../control/golden/catalog.v4");
     crate::control::replay_golden_steps(file, CatalogState::apply_command);
 }
 

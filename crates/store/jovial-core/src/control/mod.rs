@@ -31,7 +31,8 @@ pub(crate) use queries::Queries;
 pub(crate) use stored::{AUTHORITY_FORMAT, CATALOG_FORMAT, Stored, StoredVersion};
 #[cfg(test)]
 pub(crate) use stored::{
-    check_stored_schema, parse_golden_file, parse_golden_steps, replay_golden_steps,
+    apply_recorded, check_stored_schema, parse_golden_file, parse_golden_steps, record_golden_step,
+    replay_golden_steps,
 };
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.

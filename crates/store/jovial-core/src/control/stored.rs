@@ -15,6 +15,7 @@ pub(crate) static AUTHORITY_FORMAT: FormatHistory = FormatHistory::new(
         (2, include_str!("../../schemas/authority/2.toml")),
         (3, include_str!("../../schemas/authority/3.toml")),
         (4, include_str!("../../schemas/authority/4.toml")),
+        (5, include_str!("../../schemas/authority/5.toml")),
     ],
     &[],
 );
@@ -25,6 +26,7 @@ pub(crate) static CATALOG_FORMAT: FormatHistory = FormatHistory::new(
         (2, include_str!("../../schemas/catalog/2.toml")),
         (3, include_str!("../../schemas/catalog/3.toml")),
         (4, include_str!("../../schemas/catalog/4.toml")),
+        (5, include_str!("../../schemas/catalog/5.toml")),
     ],
     &[],
 );
@@ -38,11 +40,14 @@ pub(crate) enum StoredVersion {
     V1 = 1,
     V2 = 2,
     V3 = 3,
+    /// Cluster version 5.
     V4 = 4,
+    /// Cluster version 6.
+    V5 = 5,
 }
 
 impl StoredVersion {
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 const _: () = assert!(StoredVersion::CURRENT as u8 == ClusterVersion::LATEST.to_stored_version());
@@ -95,6 +100,7 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
             Some([2, body @ ..]) => (StoredVersion::V2, body),
             Some([3, body @ ..]) => (StoredVersion::V3, body),
             Some([4, body @ ..]) => (StoredVersion::V4, body),
+            Some([5, body @ ..]) => (StoredVersion::V5, body),
             Some(_) => return None,
         };
         Some((version, Self::FORMAT.decode((Self::ROOTS[1], version as u32), body)?))
@@ -116,6 +122,36 @@ pub(crate) fn check_stored_schema<Command: Stored, State: Stored>(directory: &st
 #[cfg(test)]
 pub(crate) fn parse_golden_file(file: &[u8]) -> (Vec<&[u8]>, &[u8]) {
     postcard::from_bytes(file).unwrap()
+}
+
+/// Appends a step to the file that `JOVIAL_GOLDEN_FILE` names, if it is set. See `docs/formats.md`.
+#[cfg(test)]
+#[expect(clippy::disallowed_types, reason = "only a developer who records a file gets here")]
+pub(crate) fn record_golden_step(before: Bytes, entry: Bytes, after: Bytes) {
+    use std::io::Write;
+    const MAX_STEP_BYTES: usize = 2048;
+    let Some(path) = std::env::var_os("JOVIAL_GOLDEN_FILE") else { return };
+    let step = postcard::to_stdvec(&(before, entry, after)).unwrap();
+    if step.len() <= MAX_STEP_BYTES {
+        let mut file = std::fs::File::options().create(true).append(true).open(path).unwrap();
+        file.write_all(&step).unwrap();
+    }
+}
+
+/// Returns the result of `apply`, and records it as a step if a golden file is being written.
+#[cfg(test)]
+pub(crate) fn apply_recorded<State: Stored, Command: Stored, Output>(
+    state: &mut State,
+    command: Command,
+    apply: impl FnOnce(&mut State, Command) -> Output,
+) -> Output {
+    if std::env::var_os("JOVIAL_GOLDEN_FILE").is_none() {
+        return apply(state, command);
+    }
+    let (before, entry) = (state.encode(), command.encode());
+    let output = apply(state, command);
+    record_golden_step(before, entry, state.encode());
+    output
 }
 
 /// Returns the steps of a golden file: a checkpoint, an entry, and the checkpoint after it.

@@ -3,7 +3,7 @@
 //! `schemas/partition` defines each version, and golden files pin the results of its entries.
 
 #[cfg(test)]
-pub(super) mod tests;
+mod tests;
 mod version_1;
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ static FORMAT: FormatHistory = FormatHistory::new(
         (2, include_str!("../../../schemas/partition/2.toml")),
         (3, include_str!("../../../schemas/partition/3.toml")),
         (4, include_str!("../../../schemas/partition/4.toml")),
+        (5, include_str!("../../../schemas/partition/5.toml")),
     ],
     &[
         ("Collection.stable_upper", FieldRule::Discardable),
@@ -46,8 +47,11 @@ pub enum Rules {
     Version2,
     /// Release 0.5.0.
     Version3,
-    #[default]
+    /// Cluster version 5.
     Version4,
+    /// Cluster version 6.
+    #[default]
+    Version5,
 }
 
 fn decode_entry(bytes: &[u8]) -> Option<Entry> {
@@ -115,6 +119,7 @@ impl Entry {
             2 => Rules::Version2,
             3 => Rules::Version3,
             4 => Rules::Version4,
+            5 => Rules::Version5,
             _ => return None,
         };
         Some(entry)

@@ -1,30 +1,8 @@
 //! A golden file has steps of three byte strings: a checkpoint, an entry, and the checkpoint after
-//! it. The release that introduced the version wrote them, in the tests of this module's parent.
-//!
-//! Only until a version is released, write its file again after a change:
-//!
-//! ```sh
-//! export JOVIAL_GOLDEN_FILE=$PWD/crates/store/jovial-core/src/partition/stored/version_4.bin
-//! rm $JOVIAL_GOLDEN_FILE && touch $JOVIAL_GOLDEN_FILE
-//! cargo test -p jovial-core --lib partition::tests -- --test-threads 1
-//! ```
-
-use std::io::Write;
+//! it. The tests of this module's parent recorded them when the version was frozen.
 
 use super::*;
 use crate::control::parse_golden_steps;
-
-const MAX_STEP_BYTES: usize = 2048;
-
-/// Appends a step to the file that `JOVIAL_GOLDEN_FILE` names, if it is set.
-#[expect(clippy::disallowed_types, reason = "only a developer who regenerates the file gets here")]
-pub fn record_step(before: Bytes, entry: Bytes, after: Bytes) {
-    let Some(path) = std::env::var_os("JOVIAL_GOLDEN_FILE") else { return };
-    let step = postcard::to_stdvec(&(before, entry, after)).unwrap();
-    if step.len() <= MAX_STEP_BYTES {
-        std::fs::File::options().append(true).open(path).unwrap().write_all(&step).unwrap();
-    }
-}
 
 fn replay_entry(checkpoint: &[u8], entry: &Bytes) -> Bytes {
     let mut partition = Partition::decode(checkpoint);
@@ -48,10 +26,9 @@ fn replay_version_2_entries_to_the_migrated_checkpoints() {
     }
 }
 
-#[test]
-fn replay_version_3_entries_to_the_migrated_checkpoints() {
-    for (before, entry, after) in parse_golden_steps(include_bytes!("version_3.bin")) {
-        assert_eq!((before[0], Entry::decode(&entry).rules), (3, Rules::Version3));
+fn replay_golden_file(file: &[u8], rules: Rules) {
+    for (before, entry, after) in parse_golden_steps(file) {
+        assert_eq!((before[0], Entry::decode(&entry).rules), (rules as u8, rules));
         let (actual, expected) = (replay_entry(&before, &entry), Partition::decode(&after));
         assert!(
             actual == expected.encode(),
@@ -60,6 +37,16 @@ fn replay_version_3_entries_to_the_migrated_checkpoints() {
             Partition::decode(&actual)
         );
     }
+}
+
+#[test]
+fn replay_version_3_entries_to_the_migrated_checkpoints() {
+    replay_golden_file(include_bytes!("version_3.bin"), Rules::Version3);
+}
+
+#[test]
+fn replay_version_4_entries_to_the_migrated_checkpoints() {
+    replay_golden_file(include_bytes!("version_4.bin"), Rules::Version4);
 }
 
 #[test]

@@ -55,7 +55,7 @@ impl Fixture {
         self.effects.clear();
         self.partition.apply_entry(&entry, &mut self.effects, |applied| result = Some(applied));
         assert_eq!(restored.encode(), self.partition.encode());
-        stored::tests::record_step(before, entry.encode(), restored.encode());
+        crate::control::record_golden_step(before, entry.encode(), restored.encode());
         result.unwrap()
     }
 
