@@ -24,6 +24,25 @@ The last change has a unit test, and was not run on those machines. It also excu
 That run logged 3,400 detours too. A node that resumes answers pings on all paths at once, and only the direct pong is deferrable, so the detour always won.
 A detour must now stay ahead for 60 ms, which delays a real one by one ping. Its effect on that count was not measured.
 
+## A leader whose links lose their bandwidth
+
+With calls that time out after 300 ms, seed 0 of the simulator's `low-bandwidth` fault waited 4.82 s of the allowed 5, and 2 of 116 seeds exceeded them. Traces of five seeds showed:
+
+| Cause | Cost | Change |
+|---|---|---|
+| The verdict needed reports from a majority of the peers. The fault had silenced one of three, so there was no verdict | 3.4 s | The reports that exist count. One low quorum delay already shows a fast majority |
+| A saturated link was excused 250 ms, so a leader at a round trip of 270 ms stayed, and every call timed out | 2.8 s | 100 ms. A node that is demoted on a saturated link counts as narrow, or it would lead again after 2 s |
+| The resignation waited on the slow links, and the follower that lacked it protected the leader | 0.75 s | Followers pass it on, ignore that term's later messages, and do not protect a slow leader |
+| Campaigns were staggered by the longest round trip of any voter, which was the slow one's | Up to 1 s | By that of the nearest majority |
+
+| Build | Seeds | Above 3 s | Longest, s |
+|---|---|---|---|
+| Before | 116 | 4 | 5.37 |
+| The first, third and fourth change | 60 | 4 | 5.77 |
+| All four | 100 | 2 | 3.12 |
+
+The three changes of the second row were not measured apart. They cut the four worst seeds from between 4.4 and 5.4 s to between 0.6 and 3.3, but other seeds then met the second cause.
+
 ## Measured
 
 In the simulator's `failover` profile, with three nodes, the node was never replaced before. It now is after at most 350 ms, and 1.1 s between zones.

@@ -187,7 +187,7 @@ impl Replica {
             Body::VoteResponse(response) => raft.handle_vote_response(origin, response),
             Body::TimeoutNow => raft.handle_timeout_now(origin, node_state),
             Body::Resign if origin.term == raft.core.term => {
-                raft.suspect_leader(origin.node, node_state)
+                raft.handle_resignation(origin.node, node_state)
             }
             Body::Resign => {}
             Body::CheckMembership { sender } => self.handle_check_membership(origin.node, sender),

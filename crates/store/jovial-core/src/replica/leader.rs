@@ -154,14 +154,18 @@ impl Leader {
         if !node_state.is_slow(core.node) {
             return false;
         }
-        let is_fast = |node| self.is_caught_up(core, node) && !node_state.is_slow(node);
+        // A follower need not be caught up: this node's delay may be what keeps it behind.
+        let is_working = |it: &Progress| it.is_trusted() && it.is_active() && !it.is_corrupt;
+        let is_fast =
+            |node| self.followers.get(&node).is_some_and(is_working) && !node_state.is_slow(node);
         let is_untried = |node: &NodeId| {
             is_fast(*node) && node_state.is_peer_healthy(*node) && !node_state.is_demoted(*node)
         };
         let has_untried_voter =
             !self.are_all_links_narrow && core.membership.voters.iter().any(is_untried);
+        let severe_delay = SEVERE_DELAY * if self.are_all_links_narrow { 2 } else { 1 };
         core.get_quorum().is_reached(self.list_supporters(core, |node, _| is_fast(node)))
-            && (has_untried_voter || node_state.get_excess_delay() >= SEVERE_DELAY)
+            && (has_untried_voter || node_state.get_excess_delay() >= severe_delay)
     }
 
     pub fn record_congestion(&mut self, follower: NodeId) {

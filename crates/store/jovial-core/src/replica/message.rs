@@ -192,7 +192,7 @@ pub enum Body {
     VoteResponse(VoteResponse),
     /// The leader asks the recipient to succeed it.
     TimeoutNow,
-    /// The leader has stepped down, so its followers need not wait for their timeout.
+    /// The leader of the term has stepped down, so its followers need not wait for their timeout. They pass it on.
     Resign,
     /// A replica without a leader asks whether it is still a member.
     CheckMembership {

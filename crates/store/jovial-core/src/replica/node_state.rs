@@ -12,8 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use super::message::{GroupMessage, Health, Incarnation, ReplicaMessage};
 use super::speed::{Delay, Speed, SpeedMonitor};
 use super::timing::{
-    CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, NARROW_LINKS_TICKS,
-    PeerTiming, SEVERE_DELAY, SILENCE_FACTOR, STABLE_TICKS,
+    CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_OWN_QUEUE_DELAY, MAX_TIMEOUT, MAX_TIMEOUT_TICKS,
+    NARROW_LINKS_TICKS, PeerTiming, SILENCE_FACTOR, STABLE_TICKS,
 };
 use crate::Monotonic;
 use crate::storage::DiskLevel;
@@ -76,7 +76,8 @@ impl Peer {
             let total = first_sample.unwrap_or(sample);
             // A message waits for one of this node's rounds when it leaves, and its answer for another.
             let without_work = busy_pause.map_or(total, |pause| sample.saturating_sub(2 * pause));
-            let queueing = sample.min(SEVERE_DELAY) * u32::from(self.saturated_ticks != [0; 2]);
+            let queueing =
+                sample.min(MAX_OWN_QUEUE_DELAY) * u32::from(self.saturated_ticks != [0; 2]);
             let delay = Delay { total, without_load: without_work.saturating_sub(queueing) };
             let longest = &mut self.longest_round_trips[0];
             *longest = Some(longest.unwrap_or_default().combine(delay));
@@ -87,6 +88,13 @@ impl Peer {
             self.round_trip = Some(self.round_trip.map_or(sample.min(MAX_TIMEOUT), smooth));
         }
     }
+}
+
+/// Returns the longest of the shortest `durations` that cover a majority of `voter_count`, or the longest
+/// of all if they cover none. The fault that slows a node often silences some of its peers too.
+fn select_majority(mut durations: Vec<Duration>, voter_count: usize) -> Option<Duration> {
+    durations.sort_unstable();
+    durations.get(voter_count / 2).or(durations.last()).copied()
 }
 
 pub struct NodeState {
@@ -222,10 +230,12 @@ impl NodeState {
             .map_or((node == self.node).then_some(Duration::ZERO), |it| it.round_trip)
     }
 
-    /// Returns the time that a campaign among `voters` should take: two round trips, and a margin for its syncs.
+    /// Returns the time that a campaign among `voters` should take: two round trips to the nearest
+    /// majority, and a margin for its syncs.
     pub fn get_campaign_duration(&self, voters: &[NodeId]) -> Duration {
         let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
-        let round_trip = reachable.filter_map(|voter| self.get_round_trip(*voter)).max();
+        let round_trips = reachable.filter_map(|voter| self.get_round_trip(*voter));
+        let round_trip = select_majority(round_trips.collect(), voters.len());
         2 * round_trip.unwrap_or_default().min(MAX_TIMEOUT) + 2 * self.timing.keepalive_interval
     }
 
@@ -262,7 +272,7 @@ impl NodeState {
         }
     }
 
-    /// Records that a group which this node leads has no quorum without congested links.
+    /// Records that this node has no quorum without congested or saturated links.
     pub fn record_narrow_links(&mut self) {
         self.narrow_links_ticks = NARROW_LINKS_TICKS;
     }
@@ -445,15 +455,13 @@ impl NodeState {
                 delays.extend(peer.quorum_delay);
             }
         }
-        let select_majority = |mut durations: Vec<Duration>| {
-            durations.sort_unstable();
-            durations.get(voter_count / 2).copied()
+        let select_own = |get_part: fn(&Delay) -> Duration| {
+            select_majority(round_trips.iter().map(get_part).collect(), voter_count)
         };
-        let total = select_majority(round_trips.iter().map(|it| it.total).collect());
-        let without_load = select_majority(round_trips.iter().map(|it| it.without_load).collect());
-        let delay =
-            total.zip(without_load).map(|(total, without_load)| Delay { total, without_load });
-        let majority_delay = select_majority(delays);
+        let delay = (select_own(|it| it.total).zip(select_own(|it| it.without_load)))
+            .map(|(total, without_load)| Delay { total, without_load })
+            .filter(|_| round_trips.len() > 1 || voter_count == 1);
+        let majority_delay = select_majority(delays, voter_count);
         let previous_speed = self.speed.speed();
         self.speed.review_delay(delay, majority_delay);
         if (previous_speed, self.speed.speed()) == (Speed::Normal, Speed::Slow) {
@@ -462,6 +470,11 @@ impl NodeState {
                 ?majority_delay,
                 "this node is much slower than the other voters: giving up leaderships"
             );
+            // The delay of a saturated link ends with the leaderships, and would return with them.
+            let mut peers = self.peers.values().filter(|peer| peer.is_fellow_voter);
+            if peers.any(|peer| peer.saturated_ticks != [0; 2]) {
+                self.record_narrow_links();
+            }
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Raft {
     pub role: Role,
     /// The latest leader that this replica knew. It campaigns last.
     pub last_leader: Option<NodeId>,
+    /// The latest term whose leader is known to have resigned.
+    resigned_term: u64,
     timer: ElectionTimer,
     /// A random fraction of `timer.delay`, drawn for each campaign, so that rivals do not collide again.
     jitter: f64,
@@ -57,7 +59,8 @@ impl Raft {
     /// Starts as a follower. An early campaign is harmless: its pre-vote fails if there is a leader.
     pub fn new(core: RaftCore) -> Self {
         let role = Role::Follower(Follower::default());
-        Self { core, role, last_leader: None, timer: ElectionTimer::new(TICK), jitter: 0.0 }
+        let timer = ElectionTimer::new(TICK);
+        Self { core, role, last_leader: None, resigned_term: 0, timer, jitter: 0.0 }
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {
@@ -107,6 +110,10 @@ impl Raft {
             // The term of this response makes the sender step down.
             let response = AppendResponse { sender: self.core.identity, index: 0, conflict: None };
             self.core.send(origin.node, Body::AppendResponse(response));
+            return None;
+        }
+        // It was delayed, and would interrupt the election.
+        if origin.term == self.resigned_term {
             return None;
         }
         if origin.term > self.core.term || matches!(self.role, Role::Candidate(_)) {
@@ -200,6 +207,23 @@ impl Raft {
             if let Some((origin, request)) = follower.deferred_pre_vote.take() {
                 self.handle_vote_request(origin, request, node_state);
             }
+        }
+    }
+
+    /// Handles the resignation of the leader of the current term, from that leader or another follower.
+    /// The leader's own message may be far behind on a slow link, so each follower passes it on.
+    pub fn handle_resignation(&mut self, from: NodeId, node_state: &NodeState) {
+        if self.as_leader().is_some() || self.resigned_term == self.core.term {
+            return;
+        }
+        self.resigned_term = self.core.term;
+        if self.last_leader == Some(from) {
+            for peer in self.core.list_peers(None).into_iter().filter(|peer| *peer != from) {
+                self.core.send(peer, Body::Resign);
+            }
+        }
+        if let Some(leader) = self.get_leader() {
+            self.suspect_leader(leader, node_state);
         }
     }
 
@@ -344,6 +368,13 @@ impl Raft {
     ) -> bool {
         // A leader that campaigns has restarted or stepped down.
         self.suspect_leader(origin.node, node_state);
+        // A slow leader stays while it cannot tell that a quorum is faster, which this request shows.
+        if let Some(leader) = self.get_leader().filter(|it| node_state.is_slow(*it))
+            && !node_state.is_demoted(origin.node)
+            && !node_state.is_demoted(self.core.node)
+        {
+            self.suspect_leader(leader, node_state);
+        }
         match (&mut self.role, request.kind) {
             (Role::Candidate(_) | Role::Follower(Follower { leader: None, .. }), _)
             | (_, VoteKind::Transfer) => false,

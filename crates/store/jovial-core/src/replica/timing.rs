@@ -36,7 +36,10 @@ pub const MAX_TIMEOUT_TICKS: u32 = 10;
 pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
 /// The longest that a replica with slow syncs waits for the result of its vote.
 pub const MAX_VOTE_TIMEOUT: Duration = Duration::from_secs(4);
-/// No load of a leader's own adds this much to its round trips, since heartbeats overtake entries.
+/// The most that a node's own traffic is taken to add to the round trip of a saturated link. Heartbeats
+/// overtake its queue, and wait only for about 20 KiB in flight.
+pub const MAX_OWN_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// With this excess of its quorum delay, a leader steps down even if every other voter has been slow too.
 pub const SEVERE_DELAY: Duration = Duration::from_millis(250);
 /// A node whose links were too narrow to lead gets no leadership back for this long, which is 30 s.
 pub const NARROW_LINKS_TICKS: u32 = 600;

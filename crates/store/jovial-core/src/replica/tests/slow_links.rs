@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Cluster, GROUP};
 use crate::replica::ReplicaMessage;
+use crate::replica::message::Body;
 
 /// Delays the messages to and from one node, or the nodes of one zone, in order.
 struct SlowNode {
@@ -108,6 +109,45 @@ fn replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin() {
     }
     slow.run_for(&mut cluster, 500);
     assert!(matches!(cluster.find_leader(), Some(2 | 3)));
+}
+
+#[test]
+fn replace_slow_leader_that_hears_only_one_follower() {
+    for silent_node in [2, 3] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let mut slow = SlowNode::start(&mut cluster, 1, 0);
+        for step in 0..1500 {
+            cluster.network.retain(|(from, to, _)| (*from, *to) != (silent_node, 1));
+            slow.delay_millis = (step / 5).min(100);
+            slow.run_for(&mut cluster, 1);
+        }
+        assert!(matches!(cluster.find_leader(), Some(2 | 3)), "silent_node={silent_node}");
+    }
+}
+
+#[test]
+fn elect_as_soon_as_one_follower_hears_the_resignation() {
+    for informed_node in [2, 3] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let mut slow = SlowNode::start(&mut cluster, 1, 0);
+        for step in 0..2000 {
+            // The other follower learns neither that the leader is slow nor that it has resigned.
+            for (from, to, message) in &mut cluster.network {
+                if *from == 1 && *to != informed_node {
+                    message.messages.retain(|it| !matches!(it.body, Body::Resign));
+                    message.speed = Default::default();
+                }
+            }
+            slow.delay_millis = (step / 5).min(30);
+            slow.run_for(&mut cluster, 1);
+            if cluster.get_status(informed_node).leader != Some(NodeId(1)) {
+                break;
+            }
+        }
+        cluster.paused.push(1);
+        cluster.run_for(10);
+        assert!(matches!(cluster.find_leader(), Some(2 | 3)), "informed_node={informed_node}");
+    }
 }
 
 #[test]
