@@ -210,7 +210,10 @@ impl Client {
         mutation: CatalogMutation,
     ) -> Result<Vec<Option<CollectionEntry>>> {
         let deadline = self.get_deadline();
-        let is_drop = matches!(mutation, CatalogMutation::DropCollections(_));
+        let is_drop = matches!(
+            mutation,
+            CatalogMutation::DropCollections(_) | CatalogMutation::DropTenant(_)
+        );
         let response = self.mutate_catalog(mutation, deadline).await?;
         let (version, entries, partitions) = extract_response!(response,
             ControlResponse::Collections { version, collections, affected_partitions, .. }

@@ -23,6 +23,8 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("ReleaseHoldRequest", &["hold"]),
     ("CreateSavepointRequest", &["name", "collections", "ttl_ms"]),
     ("SetMetadataRequest", &["name", "metadata"]),
+    ("DropTenantRequest", &["tenant"]),
+    ("GetErasureRequest", &["tenant", "tenant_id"]),
     ("OpenLeaseRequest", &["name"]),
     ("RenewLeaseRequest", &["lease"]),
     ("CloseLeaseRequest", &["lease"]),

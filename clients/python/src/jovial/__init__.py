@@ -30,6 +30,7 @@ from jovial._types import (
     Snapshot,
     SnapshotSplit,
     Target,
+    Tenant,
     Update,
     View,
 )
@@ -70,6 +71,7 @@ __all__ = [
     "StreamPosition",
     "StreamTransaction",
     "Target",
+    "Tenant",
     "Transaction",
     "UnavailableError",
     "Update",

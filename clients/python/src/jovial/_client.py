@@ -39,6 +39,7 @@ from jovial._types import (
     Snapshot,
     SnapshotSplit,
     Target,
+    Tenant,
     Update,
     View,
     encode_data,
@@ -68,6 +69,7 @@ LOCK_TIMEOUT_SECS = 0.25
 MAX_EXTENSION_SECS = 4.75
 EXTENSION_INTERVAL_SECS = 1
 RESERVATION_CALL_TIMEOUT_SECS = 1
+ERASURE_POLL_SECS = 0.25
 
 
 class Client:
@@ -527,6 +529,39 @@ class Client:
             Cluster(*(getattr(cluster, field.name) for field in dataclasses.fields(Cluster)))
             for cluster in response.clusters
         ]
+
+    def list_tenants(self, tenant: str = "") -> list[Tenant]:
+        """Lists `tenant` if it exists, or every tenant that the credential may see."""
+        request = api.ListTenantsRequest(tenant=tenant)
+        _, response = self._connection.query(request, api.ListTenantsResponse)
+        return [
+            Tenant(
+                entry.name,
+                entry.state,
+                entry.collection_count,
+                entry.stored_bytes if entry.HasField("stored_bytes") else None,
+            )
+            for entry in response.tenants
+        ]
+
+    def drop_tenant(self, tenant: str, *, wait: bool = False, force: bool = False) -> list[int]:
+        """Drops everything of `tenant`. Its rows are erased once their holds are gone.
+
+        `wait` returns, without a timeout, only when no live node has any of them. The result then
+        has the nodes that were down, which erase them when they are back.
+
+        Raises `ConflictError` while another tenant's view reads it. `force` lets that view fail.
+        """
+        drop = api.DropTenantRequest(tenant=tenant, force=force)
+        tenant_id = self._connection.mutate(drop, api.DropTenantResponse).tenant_id
+        request = api.GetErasureRequest(tenant=tenant, tenant_id=tenant_id)
+        while wait:
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                _, erasure = self._connection.query(request, api.GetErasureResponse)
+                if erasure.is_erased:
+                    return list(erasure.unerased_nodes)
+            time.sleep(ERASURE_POLL_SECS)
+        return []
 
     def drop_view(self, name: str) -> None:
         self._connection.mutate(api.DropViewRequest(name=name), api.DropViewResponse)

@@ -176,6 +176,18 @@ class View:
 
 
 @dataclass(frozen=True)
+class Tenant:
+    """A tenant and its usage."""
+
+    name: str
+    state: str
+    """`active`, `dropping` or `erasing`."""
+    collection_count: int
+    stored_bytes: int | None
+    """The size of one replica of its data, or `None` while that is unknown."""
+
+
+@dataclass(frozen=True)
 class Cluster:
     """A compute cluster."""
 

@@ -286,6 +286,11 @@ impl StatusReport {
                 jump.to
             )
         }));
+        self.add_problems(status.unerased_nodes.iter().map(|node| {
+            format!(
+                "node {node} missed the erasure of a dropped tenant, and may still have its rows"
+            )
+        }));
         self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
             let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes.unwrap_or(0));
             format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")

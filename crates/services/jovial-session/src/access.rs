@@ -82,6 +82,12 @@ impl Caller {
         self.get_own_tenant()?.map_or(Ok(()), |_| Err(self.deny("the compute clusters' settings")))
     }
 
+    /// A tenant's credential may not drop its tenant, which would also end its quota and its usage.
+    pub fn authorize_tenant_drop(&self, tenant: &str) -> Result<()> {
+        self.get_own_tenant()?.map_or(Ok(()), |_| Err(self.deny("the drop of a tenant")))?;
+        self.authorize_tenant(tenant)
+    }
+
     /// Returns what the roles and the clusters of a tenant's credential start with.
     pub fn get_tenant_prefix(&self) -> Option<String> {
         self.tenant().map(|tenant| format!("tenant/{tenant}/"))

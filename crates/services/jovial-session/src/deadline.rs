@@ -26,6 +26,8 @@ const QUERY_CALLS: &[&str] = &[
     "describe_collection",
     "list_views",
     "list_clusters",
+    "list_tenants",
+    "get_erasure",
     "get_savepoint",
     "list_savepoints",
     "open_lease",

@@ -13,7 +13,7 @@
 //! The log is a chain of segments. The oldest is reused once its entries are truncated. If the log
 //! is mostly garbage, each write also copies some of the oldest live entries forward, so that an
 //! idle group cannot keep segments in use. The log is read at start, and by a scrubber, after
-//! which a damaged segment is relocated in the same way.
+//! which a damaged segment is relocated in the same way. So is every segment in an erasure.
 #![warn(missing_docs)]
 
 mod digest;
@@ -48,7 +48,7 @@ use crate::record::{ALIGNMENT_BYTES, FileKey, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
 use crate::scrubber::{DEFAULT_SCRUB_INTERVAL, Scrubber};
 use crate::segment::Segment;
-use crate::tail_copy::{CopyWriter, MAX_COPY_BYTES};
+use crate::tail_copy::{CopyWriter, MAX_COPY_BYTES, SECTOR_BYTES};
 use crate::watermark::{CopyLocation, Watermark};
 
 /// The default directory of [`LogConfig::marker_path`].
@@ -217,9 +217,12 @@ impl Log {
         self.record.start();
         // The margin lets most records end inside the allocated space. Without a spare file, the segment grows.
         let is_full = self.current.end_offset >= self.segment_bytes - self.segment_bytes / 32;
-        if (is_full || self.current.file.is_damaged)
-            && let Some(file) = self.pool.take_file()
-        {
+        let next_file = match is_full || self.current.file.is_damaged {
+            true => self.pool.take_file(),
+            false if self.current.file.needs_erasure => self.pool.take_erased_file(),
+            false => None,
+        };
+        if let Some(file) = next_file {
             let full =
                 std::mem::replace(&mut self.current, Segment::new(file, self.synced.sequence + 1));
             self.sealed.push_back(full);
@@ -234,6 +237,38 @@ impl Log {
         self.sync_record(Vec::new())?;
         self.has_failed = false;
         Ok(())
+    }
+
+    /// Starts to remove from the disk the bytes of all entries that are truncated or replaced by now.
+    /// After an error, every write fails.
+    pub fn begin_erasure(&mut self) -> Result<(), LogError> {
+        if std::mem::replace(&mut self.has_failed, true) {
+            return Err(LogError::Closed);
+        }
+        let segments = self.sealed.iter_mut().chain([&mut self.current]);
+        segments.for_each(|segment| segment.file.needs_erasure = true);
+        self.pool.begin_erasure();
+        // A short tail copy leaves the later sectors of a longer one.
+        self.watermark.write(self.last_header)?;
+        let Watermark { file, path, .. } = &self.watermark;
+        match &mut self.copy_writer {
+            Some(writer) => *writer = CopyWriter::start(&self.watermark)?,
+            None => file.set_len(SECTOR_BYTES as u64).with_path("truncate", path)?,
+        }
+        self.has_failed = false;
+        Ok(())
+    }
+
+    /// Returns whether the erasure is complete. It needs calls of [`Log::write`], which may have no
+    /// commands, to relocate the live entries.
+    pub fn advance_erasure(&mut self) -> Result<bool, LogError> {
+        let mut segments = self.sealed.iter().chain([&self.current]);
+        let is_complete =
+            self.pool.advance_erasure()? && !segments.any(|segment| segment.file.needs_erasure);
+        if is_complete && let Some(directory) = self.watermark.path.parent() {
+            sync_directory(directory)?;
+        }
+        Ok(is_complete)
     }
 
     /// Returns how often opening and scrubbing have found damage.
@@ -271,7 +306,9 @@ impl Log {
 
     /// Adds relocated entries to the record, and moves the files that it makes unnecessary to `released`.
     fn release_segments(&mut self, released: &mut Vec<SegmentFile>) {
-        let must_relocate = self.sealed.len() > self.sealed_limit || self.pool.is_short_of_space();
+        let must_relocate = self.sealed.len() > self.sealed_limit
+            || self.pool.is_short_of_space()
+            || self.sealed.iter().any(|segment| segment.file.needs_erasure);
         let mut budget_bytes = if self.sealed.iter().any(|segment| segment.file.is_damaged) {
             self.record.len().max(MIN_REPAIR_BYTES)
         } else if must_relocate {

@@ -2,10 +2,12 @@
 //!
 //! A file is filled with zeros before its first use, and is then reused and never renamed or
 //! deleted, unless it is damaged. A sync therefore changes no file system metadata, and needs no free space.
+//! An erasure fills each file with zeros again.
 
 use std::collections::VecDeque;
 use std::fs::{File, OpenOptions};
-use std::io::Write;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -26,11 +28,19 @@ pub struct SegmentFile {
     pub key: FileKey,
     /// The file could not be read back, so it is deleted and not reused.
     pub is_damaged: bool,
+    /// The file may have records from before an erasure began.
+    pub needs_erasure: bool,
 }
 
 impl SegmentFile {
     fn new(config: &LogConfig, file: File, path: PathBuf) -> Self {
-        Self { key: config.get_file_key(&path), file, path, is_damaged: false }
+        Self {
+            key: config.get_file_key(&path),
+            file,
+            path,
+            is_damaged: false,
+            needs_erasure: false,
+        }
     }
 }
 
@@ -62,16 +72,31 @@ pub fn sync_directory(directory: &Path) -> Result<(), LogError> {
     File::open(directory).and_then(|file| file.sync_all()).with_path("sync", directory)
 }
 
+fn write_zeros(file: &File, byte_count: usize) -> io::Result<()> {
+    let zeros = vec![0; ZERO_CHUNK_BYTES.min(byte_count)];
+    (0..byte_count).step_by(ZERO_CHUNK_BYTES).try_for_each(|offset| {
+        file.write_all_at(&zeros[..zeros.len().min(byte_count - offset)], offset as u64)?;
+        file.sync_data()
+    })
+}
+
+/// Returns `file` filled with zeros, or deletes it if that fails.
+fn erase_segment_file(file: SegmentFile) -> Result<Option<SegmentFile>, LogError> {
+    let SegmentFile { file: handle, path, .. } = &file;
+    let Err(error) = handle.metadata().and_then(|it| write_zeros(handle, it.len() as usize)) else {
+        return Ok(Some(SegmentFile { needs_erasure: false, ..file }));
+    };
+    tracing::warn!(path = %path.display(), %error, "deleting a log segment that cannot be overwritten");
+    std::fs::remove_file(path).with_path("remove", path).map(|()| None)
+}
+
 fn create_segment_file(config: &LogConfig, segment_bytes: usize) -> Result<SegmentFile, LogError> {
     let directory = &config.directory;
     let path = directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
-    let mut file = File::create_new(&path).with_path("create", &path)?;
-    let zeros = vec![0; ZERO_CHUNK_BYTES.min(segment_bytes)];
-    for _ in 0..segment_bytes.div_ceil(zeros.len()) {
-        if let Err(cause) = file.write_all(&zeros).and_then(|()| file.sync_data()) {
-            std::fs::remove_file(&path).with_path("remove", &path)?;
-            return Err(cause).with_path("allocate", &path);
-        }
+    let file = File::create_new(&path).with_path("create", &path)?;
+    if let Err(cause) = write_zeros(&file, segment_bytes) {
+        std::fs::remove_file(&path).with_path("remove", &path)?;
+        return Err(cause).with_path("allocate", &path);
     }
     sync_directory(directory)?;
     Ok(SegmentFile::new(config, file, path))
@@ -82,6 +107,7 @@ pub struct SegmentPool {
     segment_bytes: usize,
     free: VecDeque<SegmentFile>,
     creation: Option<JoinHandle<Result<SegmentFile, LogError>>>,
+    erasure: Option<JoinHandle<Result<Option<SegmentFile>, LogError>>>,
     /// When the latest creation failed, unless one has succeeded since.
     failed_at: Option<Instant>,
 }
@@ -96,12 +122,35 @@ impl SegmentPool {
             segment_bytes,
             free: free.into(),
             creation: None,
+            erasure: None,
             failed_at: None,
         }
     }
 
     pub fn take_file(&mut self) -> Option<SegmentFile> {
-        self.free.pop_front()
+        self.take_erased_file().or_else(|| self.free.pop_front())
+    }
+
+    pub fn take_erased_file(&mut self) -> Option<SegmentFile> {
+        self.free.remove(self.free.iter().position(|file| !file.needs_erasure)?)
+    }
+
+    pub fn begin_erasure(&mut self) {
+        self.free.iter_mut().for_each(|file| file.needs_erasure = true);
+    }
+
+    /// Erases one free file at a time on another thread, and returns whether all are erased. Never blocks.
+    pub fn advance_erasure(&mut self) -> Result<bool, LogError> {
+        if let Some(erasure) = self.erasure.take_if(|erasure| erasure.is_finished()) {
+            self.free.extend(erasure.join().expect("erasing a segment file does not panic")?);
+        }
+        if self.erasure.is_none()
+            && let Some(index) = self.free.iter().position(|file| file.needs_erasure)
+        {
+            let file = self.free.remove(index).expect("the index is within the queue");
+            self.erasure = Some(std::thread::spawn(move || erase_segment_file(file)));
+        }
+        Ok(self.erasure.is_none())
     }
 
     pub fn take_or_create_file(&mut self) -> Result<SegmentFile, LogError> {
@@ -134,7 +183,8 @@ impl SegmentPool {
                 Err(_) => {}
             }
         }
-        let is_needed = self.creation.is_none() && self.free.len() < Self::SPARE_COUNT;
+        let spare_count = self.free.len() + usize::from(self.erasure.is_some());
+        let is_needed = self.creation.is_none() && spare_count < Self::SPARE_COUNT;
         if is_needed && self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL)
         {
             let (config, segment_bytes) = (self.config.clone(), self.segment_bytes);
@@ -145,8 +195,9 @@ impl SegmentPool {
 }
 
 impl Drop for SegmentPool {
-    /// Waits for a creation in progress, so that nothing changes the directory after its lock is released.
+    /// Waits for its threads, so that nothing changes the directory after its lock is released.
     fn drop(&mut self) {
         drop(self.creation.take().map(JoinHandle::join));
+        drop(self.erasure.take().map(JoinHandle::join));
     }
 }

@@ -33,7 +33,7 @@ use crate::error::{IoContext, LogError};
 use crate::record::{FileKey, Header};
 use crate::watermark::{CopyLocation, Watermark, encode_watermark, open_watermark_file};
 
-const SECTOR_BYTES: usize = 512;
+pub const SECTOR_BYTES: usize = 512;
 const SECTOR_DATA_BYTES: usize = SECTOR_BYTES - 12;
 /// With the watermark's sector, the file has 32 KiB. Writing a larger record twice would take the
 /// disk's bandwidth where that limits the throughput.

@@ -553,3 +553,41 @@ fn second_writer_is_refused() {
     let error = Log::open(&fixture.config).err().unwrap().to_string();
     assert!(error.starts_with("cannot lock the write-ahead log"), "{error}");
 }
+
+#[test]
+fn erase_truncated_entries_from_every_file_and_survive_a_restart_at_each_step() {
+    const SECRET: &str = "a row of a dropped tenant";
+    for step_limit in [0, 1, 2, 3, 5, 8, 13, usize::MAX] {
+        let mut fixture = Fixture::new(1);
+        let mut log = fixture.open().log;
+        let secret_group = GroupId(5);
+        // The last record is the longest, so later tail copies leave its end.
+        for repeat_count in (1..40).chain([400]) {
+            fixture.write_randomly(&mut log);
+            let write = fixture.build_append(secret_group, SECRET.repeat(repeat_count).into());
+            fixture.write(&mut log, write);
+        }
+        let mut truncation = fixture.build_append(secret_group, Vec::new());
+        truncation.state.truncated = truncation.entries[0].position();
+        fixture.write(&mut log, truncation);
+        let directory = fixture.config.directory.clone();
+        let has_secret = || {
+            let files = fs::read_dir(&directory).unwrap().map(|it| fs::read(it.unwrap().path()));
+            files
+                .flatten()
+                .any(|bytes| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()))
+        };
+        assert!(has_secret());
+
+        log.begin_erasure().unwrap();
+        let is_complete = (0..step_limit).any(|_| {
+            fixture.write_randomly(&mut log);
+            log.advance_erasure().unwrap()
+        });
+        assert!(!(is_complete && has_secret()), "step_limit={step_limit}");
+        drop(log);
+        let opened = fixture.open();
+        assert_eq!((opened.trust, opened.log.corruption_count()), (Trust::Trusted, 0));
+        assert_eq!(opened.groups, fixture.expected, "step_limit={step_limit}");
+    }
+}

@@ -17,6 +17,7 @@ use parking_lot::{MutexGuard, RwLock};
 use crate::archive::{ArchiveQueue, ArchiveTask};
 use crate::background::BackgroundThreads;
 use crate::edits::Owner;
+use crate::erasure::Erasure;
 use crate::error::{Result, StorageError};
 use crate::file_store::FileStore;
 use crate::file_system::{Directory, LocalDirectory};
@@ -276,6 +277,12 @@ impl Engine {
     /// Starts or resumes a transfer, and fails any earlier sink of the same group. Blocks on I/O.
     pub fn receive_snapshot(&self, offer: SnapshotOffer) -> Result<SnapshotSink> {
         SnapshotSink::open(self.shared.clone(), offer)
+    }
+
+    /// Starts to remove from the disk the rows whose drops are durable. Log archives are kept, and
+    /// delay its completion until they are discarded.
+    pub fn begin_erasure(&self) -> Erasure {
+        Erasure::begin(self.shared.clone())
     }
 
     /// Returns why new rows must be refused, if they must. Cheap enough to call for every request.

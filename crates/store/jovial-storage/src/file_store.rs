@@ -157,6 +157,7 @@ impl FileStore {
             is_retained: AtomicBool::new(true),
             has_failed_read: AtomicBool::new(false),
             punched_bytes: AtomicU64::new(0),
+            needs_erasure: AtomicBool::new(false),
         })
     }
 
@@ -187,6 +188,8 @@ pub(crate) struct StoredFile {
     pub has_failed_read: AtomicBool,
     /// The size of the dropped ranges that this process has deallocated.
     pub punched_bytes: AtomicU64,
+    /// An erasure waits for a rewrite without the dropped runs.
+    pub needs_erasure: AtomicBool,
 }
 
 impl StoredFile {

@@ -42,6 +42,7 @@ mod consolidation;
 mod cursor;
 mod edits;
 mod engine;
+mod erasure;
 mod error;
 mod file_store;
 mod file_system;
@@ -71,6 +72,7 @@ mod update;
 mod version;
 
 pub use engine::{Engine, Statistics, WritePressure};
+pub use erasure::Erasure;
 pub use error::StorageError;
 pub use live_size::ScanPriority;
 pub use options::Options;

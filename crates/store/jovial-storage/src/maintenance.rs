@@ -292,6 +292,7 @@ impl GroupHistory {
         let (input_ids, estimated_bytes) = full_merge
             .or(rewrite.filter(|_| state.compactions.is_empty()))
             .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
+            .or_else(|| plan_erasure(&state, is_admitted))
             .or_else(|| plan_format_upgrade(&state).filter(is_admitted))?;
         (state.generation == generation).then(|| {
             usage.add_compaction(estimated_bytes, 0);
@@ -375,6 +376,25 @@ fn plan_file_rewrite(
             .then_some((garbage_bytes, plan))
     });
     plans.max_by_key(|(garbage_bytes, _)| *garbage_bytes).map(|(_, plan)| plan)
+}
+
+/// Returns as many of the files that an erasure waits for as are admitted, smallest first, and the
+/// size of their live runs.
+fn plan_erasure(
+    state: &GroupState,
+    is_admitted: impl Fn(&(Vec<FileId>, u64)) -> bool,
+) -> Option<(Vec<FileId>, u64)> {
+    let is_busy = |id| state.compactions.iter().any(|record| record.input_ids.contains(&id));
+    let files = state.version.batches.iter().map(|batch| &batch.file);
+    let files = files.filter(|it| it.file.needs_erasure.load(Relaxed) && !is_busy(it.file.id));
+    let mut files =
+        Vec::from_iter(files.map(|it| (it.size() - it.count_dropped_bytes(), it.file.id)));
+    files.sort_unstable_by_key(|(live_bytes, _)| *live_bytes);
+    let mut plans = (1..=files.len()).rev().map(|count| {
+        let inputs = &files[..count];
+        (inputs.iter().map(|(_, id)| *id).collect(), inputs.iter().map(|(bytes, _)| bytes).sum())
+    });
+    plans.find(is_admitted)
 }
 
 /// Returns a file of format version 1, and its size. Its rewrite has salted checksums.

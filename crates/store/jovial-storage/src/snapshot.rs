@@ -167,6 +167,11 @@ impl SnapshotSource {
         }
         *sent_bytes = end;
         let dropped_ranges = batch.file.find_dropped_ranges(offset..end).to_vec();
+        // The receiver may already have erased those rows.
+        for range in &dropped_ranges {
+            let [start, end] = [range.start, range.end].map(|it| it.clamp(offset, end) - offset);
+            data[start as usize..end as usize].fill(0);
+        }
         Ok(Some(SnapshotChunk { file_index, offset, data: data.into(), dropped_ranges }))
     }
 

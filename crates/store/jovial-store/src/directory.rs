@@ -5,6 +5,7 @@
 //! identity       the cluster, its secret, the node id and its address; absent on a blank node
 //! identity.copy  the same, from which a damaged or missing identity is restored
 //! topology       the addresses of the other nodes, for the next start
+//! erasure        the latest erasure of dropped tenants that the disk has completed
 //! log/           the write-ahead log
 //! data/          the storage engine
 //! ```
@@ -172,6 +173,15 @@ impl DataDirectory {
 
     pub fn write_topology(&self, topology: &Topology) -> Result<()> {
         self.write_record("topology", topology)
+    }
+
+    /// Returns the catalog version of the latest completed erasure, or 0.
+    pub fn read_erased_version(&self) -> Result<u64> {
+        Ok(self.read_record("erasure")?.map_or(0, |(_, version)| version))
+    }
+
+    pub fn write_erased_version(&self, version: u64) -> Result<()> {
+        self.write_record("erasure", &version)
     }
 
     /// Returns the space that the directory takes, and the space left on its file system.

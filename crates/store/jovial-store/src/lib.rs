@@ -27,6 +27,7 @@ mod config;
 mod counters;
 mod dialer;
 mod directory;
+mod erasure;
 mod fitness;
 mod frontier;
 mod io_poll;

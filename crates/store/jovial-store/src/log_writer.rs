@@ -3,8 +3,8 @@
 //! A sync takes as much CPU time as several commits, and a commit waits for one. So under pressure, syncs
 //! start at most once in the policy's background interval.
 
-use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use jovial_core::replica::LogCommand;
 use jovial_core::{Input, PlaneKind};
@@ -16,20 +16,40 @@ use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 use crate::plane::PlaneMailboxes;
 
+/// During an erasure, the log gets an empty write after this long without a command.
+const ERASURE_WRITE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns whether an erasure is in progress, which `is_erasing` says of the previous call.
+fn advance_erasure(log: &mut Log, is_due: &AtomicBool, is_erasing: bool) -> Result<bool, LogError> {
+    if !is_due.load(Ordering::Acquire) {
+        return Ok(false);
+    }
+    if !is_erasing {
+        log.begin_erasure()?;
+    }
+    let is_complete = log.advance_erasure()?;
+    is_due.store(!is_complete, Ordering::Release);
+    Ok(!is_complete)
+}
+
 /// Returns only when a write fails, after which the node must stop.
 pub fn run_log_writer(
     mut log: Log,
-    commands: &Mailbox<LogCommand>,
+    (commands, is_erasure_due): (&Mailbox<LogCommand>, &AtomicBool),
     planes: &PlaneMailboxes,
     batching: &Batching,
     counters: &Counters,
 ) -> LogError {
-    let mut batch = Vec::new();
+    let (mut batch, mut is_erasing) = (Vec::new(), false);
     loop {
         counters.log_corruptions.store(log.corruption_count(), Ordering::Relaxed);
-        commands.block_until_nonempty(None);
+        is_erasing = match advance_erasure(&mut log, is_erasure_due, is_erasing) {
+            Ok(is_erasing) => is_erasing,
+            Err(error) => return error,
+        };
+        commands.block_until_nonempty(is_erasing.then_some(ERASURE_WRITE_INTERVAL));
         commands.take_all(&mut batch);
-        if batch.is_empty() {
+        if batch.is_empty() && !is_erasing {
             continue;
         }
         let started_at = Instant::now();

@@ -31,6 +31,12 @@ impl<T> Mailbox<T> {
         }
     }
 
+    /// Ends the receiver's current wait, if there is one, without an item.
+    pub fn wake_receiver(&self) {
+        let waker = self.0.lock().waker.take();
+        waker.into_iter().for_each(Waker::wake);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.lock().items.is_empty()
     }

@@ -23,6 +23,7 @@ use crate::batching::Batching;
 use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
+use crate::erasure::erase_dropped_tenants;
 use crate::fitness::monitor_fitness;
 use crate::frontier::{FrontierDriver, FrontierEvent};
 use crate::load::measure_load;
@@ -52,6 +53,8 @@ pub struct Member {
     pub reads: ReadPool,
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
+    /// Asks the log's thread for an erasure. That thread clears it when the erasure is complete.
+    pub is_log_erasure_due: AtomicBool,
     pub frontier_events: Mailbox<FrontierEvent>,
     /// Reads the links of the data plane while its thread is busy.
     pub link_runtime: Handle,
@@ -115,7 +118,7 @@ impl Member {
         member.spawn_thread("log", move |member| {
             let _ = report_failure.send(run_log_writer(
                 log,
-                &member.log_commands,
+                (&member.log_commands, &member.is_log_erasure_due),
                 &member.planes,
                 &member.batching,
                 &counters,
@@ -124,6 +127,7 @@ impl Member {
         tokio::spawn(measure_load(member.clone(), node.counters.clone()));
         tokio::spawn(monitor_memory(node.clone(), member.engine.clone()));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
+        tokio::spawn(erase_dropped_tenants(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 
         tokio::select! {
@@ -162,6 +166,7 @@ impl Member {
             reads: ReadPool::start()?,
             snapshots: Arc::new(snapshots),
             log_commands: Mailbox::default(),
+            is_log_erasure_due: AtomicBool::new(false),
             frontier_events: Mailbox::default(),
             link_runtime: node.runtimes.link.clone(),
             topology,

@@ -766,3 +766,59 @@ class ListClustersResponse(_message.Message):
     CLUSTERS_FIELD_NUMBER: _ClassVar[int]
     clusters: _containers.RepeatedCompositeFieldContainer[Cluster]
     def __init__(self, clusters: _Optional[_Iterable[_Union[Cluster, _Mapping]]] = ...) -> None: ...
+
+class ListTenantsRequest(_message.Message):
+    __slots__ = ("tenant",)
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    def __init__(self, tenant: _Optional[str] = ...) -> None: ...
+
+class Tenant(_message.Message):
+    __slots__ = ("name", "state", "collection_count", "stored_bytes")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    state: str
+    collection_count: int
+    stored_bytes: int
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[str] = ..., collection_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ...) -> None: ...
+
+class ListTenantsResponse(_message.Message):
+    __slots__ = ("tenants",)
+    TENANTS_FIELD_NUMBER: _ClassVar[int]
+    tenants: _containers.RepeatedCompositeFieldContainer[Tenant]
+    def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ...) -> None: ...
+
+class DropTenantRequest(_message.Message):
+    __slots__ = ("tenant", "force")
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    force: bool
+    def __init__(self, tenant: _Optional[str] = ..., force: _Optional[bool] = ...) -> None: ...
+
+class DropTenantResponse(_message.Message):
+    __slots__ = ("tenant_id",)
+    TENANT_ID_FIELD_NUMBER: _ClassVar[int]
+    tenant_id: int
+    def __init__(self, tenant_id: _Optional[int] = ...) -> None: ...
+
+class GetErasureRequest(_message.Message):
+    __slots__ = ("tenant", "tenant_id")
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    TENANT_ID_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    tenant_id: int
+    def __init__(self, tenant: _Optional[str] = ..., tenant_id: _Optional[int] = ...) -> None: ...
+
+class GetErasureResponse(_message.Message):
+    __slots__ = ("is_erased", "progress", "unerased_nodes")
+    IS_ERASED_FIELD_NUMBER: _ClassVar[int]
+    PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    UNERASED_NODES_FIELD_NUMBER: _ClassVar[int]
+    is_erased: bool
+    progress: str
+    unerased_nodes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, is_erased: _Optional[bool] = ..., progress: _Optional[str] = ..., unerased_nodes: _Optional[_Iterable[int]] = ...) -> None: ...

@@ -63,6 +63,8 @@ pub enum CatalogRequest {
     /// Returns `Savepoints`: up to `limit` whose names start with `prefix` and are above `after`, in
     /// order of name. A page may be shorter, and is empty only at the end.
     ListSavepoints { prefix: String, after: String, limit: u32 },
+    /// Returns `Tenant`.
+    DescribeTenant(String),
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -124,6 +126,9 @@ pub enum CatalogMutation {
     },
     /// Returns `Done`.
     DropSavepoint { name: String },
+    /// Returns `Collections` with no entries. Drops the tenant's collections, its quota and its part in
+    /// every savepoint. Changes nothing if the tenant is already dropped or removed.
+    DropTenant(TenantId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +172,7 @@ impl CatalogMutation {
             | Self::DrainNode { .. }
             | Self::FinalizeUpgrade(_)
             | Self::DropSavepoint { .. }
+            | Self::DropTenant(_)
             | Self::RemoveNode { .. } => &[],
         }
     }
@@ -282,6 +288,19 @@ pub struct TenantEntry {
     pub quota: Quota,
     /// The tenant stores more than `quota.storage_bytes`, so new data is refused.
     pub is_over_storage_quota: bool,
+    pub state: TenantState,
+}
+
+/// A dropped tenant gets no collection and no quota, and is removed after `Erasing`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TenantState {
+    #[default]
+    Active,
+    /// The partitions delete its collections once their holds are gone.
+    Dropping,
+    /// The nodes remove its rows from their disks.
+    Erasing,
 }
 
 /// Limits on one tenant. `None` is no limit.
@@ -298,6 +317,18 @@ pub struct TenantDescription {
     /// The size of one replica of the tenant's data, as last reported. It is measured only for a
     /// tenant with a storage quota.
     pub stored_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantDetails {
+    /// `None` if no tenant has the name.
+    pub description: Option<TenantDescription>,
+    /// The first of its dropped collections that the partitions have not deleted yet.
+    pub dropped_collections: Vec<CollectionId>,
+    /// While it is `Erasing`, the live nodes that have not finished.
+    pub erasing_nodes: Vec<NodeId>,
+    /// The nodes that were silent during the erasure of any tenant, and have not completed it since.
+    pub unerased_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

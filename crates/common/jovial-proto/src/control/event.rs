@@ -28,4 +28,5 @@ pub enum EventKind {
     Collection,
     Quota,
     Savepoint,
+    Tenant,
 }

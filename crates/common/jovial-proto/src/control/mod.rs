@@ -80,4 +80,5 @@ pub enum ControlResponse {
     },
     ClusterStatus(ClusterStatus),
     Savepoints(Vec<SavepointEntry>),
+    Tenant(Box<TenantDetails>),
 }

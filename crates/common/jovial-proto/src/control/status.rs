@@ -21,6 +21,8 @@ pub struct ClusterStatus {
     pub tenant_count: u64,
     pub collection_count: u64,
     pub moving_collection_count: u64,
+    /// As in [`super::TenantDetails`].
+    pub unerased_nodes: Vec<NodeId>,
 }
 
 /// An interval that the timeline passed without time elapsing, because wall clocks stepped forward.

@@ -10,6 +10,7 @@ mod read;
 mod resumption;
 mod savepoint;
 mod status;
+mod tenant;
 mod top;
 
 use clap::{Args, CommandFactory, Subcommand};
@@ -59,9 +60,9 @@ pub enum StoreCommand {
     /// List and revoke leases
     #[command(subcommand)]
     Lease(operator::LeaseCommand),
-    /// List tenants and set their quotas
+    /// List tenants with their usage, set their quotas, and drop them
     #[command(subcommand)]
-    Tenant(operator::TenantCommand),
+    Tenant(tenant::Command),
     /// Show recent elections, fences, moves and operators' actions
     Events(operator::EventsArguments),
 }
@@ -119,7 +120,7 @@ impl StoreCommand {
                 | Self::Hold(hold::Command::List { .. })
                 | Self::Savepoint(savepoint::Command::List { .. })
                 | Self::Lease(operator::LeaseCommand::List)
-                | Self::Tenant(operator::TenantCommand::List)
+                | Self::Tenant(tenant::Command::List | tenant::Command::Show { .. })
                 | Self::Events(_)
         )
     }

@@ -13,6 +13,7 @@ mod read;
 mod savepoint;
 mod split;
 mod stream;
+mod tenant;
 mod transaction;
 mod view;
 

@@ -55,6 +55,9 @@ macro_rules! for_unary_calls {
             list_views(ListViewsRequest) -> ListViewsResponse;
             set_replica_count(SetReplicaCountRequest) -> SetReplicaCountResponse;
             list_clusters(ListClustersRequest) -> ListClustersResponse;
+            list_tenants(ListTenantsRequest) -> ListTenantsResponse;
+            drop_tenant(DropTenantRequest) -> DropTenantResponse;
+            get_erasure(GetErasureRequest) -> GetErasureResponse;
         }
     };
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CollectionEntry, EventKind, MAX_COLLECTIONS, NewCollection, Predecessor, Quota, TenantEntry,
-    split_collection_name,
+    TenantState, split_collection_name,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, TenantId};
 
@@ -89,6 +89,7 @@ impl CatalogState {
                     partition,
                     quota: Quota::default(),
                     is_over_storage_quota: false,
+                    state: TenantState::Active,
                 }
             }
         };
@@ -229,6 +230,7 @@ impl CatalogState {
         for (tenant, _) in &missing {
             *counts.entry(tenant).or_default() += 1;
         }
+        counts.keys().try_for_each(|tenant| self.check_tenant_active(tenant))?;
         self.check_tenant_ids(counts.len())?;
         if version > StoredVersion::V1 {
             self.check_tenant_shares(&counts)?;
@@ -322,7 +324,9 @@ impl CatalogState {
         })
     }
 
-    pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Change {
+    pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Result<Change> {
+        self.check_tenant_active(tenant)?;
+        self.check_tenant_ids(1)?;
         let mut change = Change::default();
         let mut entry = self.place_tenant(tenant, 0, &mut self.get_partition_sizes(), &mut change);
         entry.quota = quota;
@@ -336,7 +340,7 @@ impl CatalogState {
             format_limit(quota.write_bytes_per_sec)
         );
         change.events.push((EventKind::Quota, message));
-        change
+        Ok(change)
     }
 }
 

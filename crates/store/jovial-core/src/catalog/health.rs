@@ -7,7 +7,7 @@ use jovial_proto::control::{
     ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, TimelineJump, Topology,
 };
 use jovial_proto::load::Load;
-use jovial_types::{GroupId, NodeId, TenantId};
+use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
 
 use super::CatalogView;
 use crate::Monotonic;
@@ -31,6 +31,7 @@ pub(super) struct NodeObservation {
     pub capacity_bytes: Option<u64>,
     pub busy_percent: u8,
     pub wait_percent: u8,
+    pub erased_version: u64,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +54,8 @@ pub(super) struct ClusterHealth {
     pub groups: BTreeMap<GroupId, GroupObservation>,
     pub timeline_replicas: Vec<NodeId>,
     latest_timeline_jump: Option<TimelineJump>,
+    /// The highest `NodeReport::published`.
+    pub published: Timestamp,
 }
 
 impl GroupObservation {
@@ -79,6 +82,7 @@ impl ClusterHealth {
             groups,
             timeline_replicas: Vec::new(),
             latest_timeline_jump: None,
+            published: Timestamp::MIN,
         }
     }
 
@@ -103,6 +107,8 @@ impl ClusterHealth {
         let observation = self.nodes.entry(node).or_insert(known);
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
+        observation.erased_version = report.erased_version;
+        self.published = self.published.max(report.published);
         (observation.is_unfit, observation.capacity_bytes) = (usage.is_unfit, usage.capacity_bytes);
         observation.busy_percent = usage.busy_percent;
         observation.wait_percent = usage.wait_percent.min(100);
@@ -153,7 +159,7 @@ impl ClusterHealth {
         self.groups.get(&group).filter(|group| now < group.heard_at + REPORT_TIMEOUT)
     }
 
-    fn get_silence(&self, now: Monotonic, node: NodeId) -> Duration {
+    pub fn get_silence(&self, now: Monotonic, node: NodeId) -> Duration {
         let heard_at = self.nodes.get(&node).map(|it| it.heard_at.unwrap_or(it.known_at));
         now.saturating_sub(heard_at.unwrap_or(now))
     }
@@ -251,6 +257,7 @@ impl ClusterHealth {
             tenant_count: view.iter_tenants().len() as u64,
             collection_count: view.iter_collections().len() as u64,
             moving_collection_count: view.iter_moving().len() as u64,
+            unerased_nodes: Vec::new(),
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, TenantDescription,
-    split_collection_name, validate_name,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, split_collection_name,
+    validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -17,6 +17,7 @@ use super::health::ClusterHealth;
 use super::reports::CollectionReports;
 use super::savepoints::validate_savepoint;
 use super::state::{Action, Command, Maintenance};
+use super::tenants::ErasurePlanner;
 use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
@@ -75,6 +76,7 @@ pub(crate) struct CatalogLeader {
     leader_hints: Vec<(GroupId, NodeId)>,
     reports: CollectionReports,
     balancer: Balancer,
+    erasures: ErasurePlanner,
     maintain_at: Monotonic,
     /// The savepoints have aged through this time.
     aged_at: Monotonic,
@@ -97,6 +99,7 @@ impl CatalogLeader {
             leader_hints: Vec::new(),
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
+            erasures: ErasurePlanner::default(),
             maintain_at: now.monotonic,
             aged_at: now.monotonic,
         }
@@ -314,14 +317,15 @@ impl CatalogLeader {
             self.maintain_cluster(context, state);
         }
         if !self.status_callers.is_empty() && self.health.is_complete(now) {
-            let status = self.health.create_status(now, &state.view);
+            let mut status = self.health.create_status(now, &state.view);
+            status.unerased_nodes = state.unerased_nodes.clone();
             for caller in self.status_callers.drain(..) {
                 context.reply(caller, Ok(ControlResponse::ClusterStatus(status.clone())));
             }
         }
         self.send_unused_partitions(context, state);
         let answer = |request: &mut _, is_due| {
-            answer_query(state, &self.health, &self.reports, request, is_due).map(Ok)
+            answer_query(now, state, &self.health, &self.reports, request, is_due).map(Ok)
         };
         let deadline = self.queries.poll(context, state.view.version(), answer);
         deadline.min(if is_maintaining { now + MAINTENANCE_INTERVAL } else { self.maintain_at })
@@ -401,6 +405,11 @@ impl CatalogLeader {
         let damaged = self.health.list_damaged_partitions(&state.damaged_partitions);
         if damaged != state.damaged_partitions {
             self.propose(context, None, Action::SetDamagedPartitions(damaged));
+        }
+        if !self.reports.is_recovering(&state.view)
+            && let Some(action) = self.erasures.plan_action(now, state, &self.health)
+        {
+            self.propose(context, None, action);
         }
         // No owner can advance a savepoint during a recovery.
         if self.reports.is_recovering(&state.view) {
@@ -492,6 +501,7 @@ fn plan_recovery(state: &CatalogState, context: &Context) -> Action {
 
 /// Returns `None` if a long poll should go on waiting.
 fn answer_query(
+    now: Monotonic,
     state: &CatalogState,
     health: &ClusterHealth,
     reports: &CollectionReports,
@@ -542,17 +552,11 @@ fn answer_query(
             is_ready.then_some(ControlResponse::CollectionChanges(changes))?
         }
         CatalogRequest::ListTenants { after } => {
-            let stored_bytes = health.sum_tenant_bytes();
-            let tenants = view.iter_tenants_after(after).take(MAX_LISTED_ENTRIES);
-            let tenants = tenants.map(|(entry, name_count)| TenantDescription {
-                entry: entry.clone(),
-                collection_count: name_count as u64,
-                stored_bytes: entry
-                    .quota
-                    .storage_bytes
-                    .map(|_| stored_bytes.get(&entry.id).copied().unwrap_or(0)),
-            });
-            ControlResponse::Tenants(tenants.collect())
+            let entries = view.iter_tenants_after(after).take(MAX_LISTED_ENTRIES);
+            ControlResponse::Tenants(state.describe_tenants(health, entries))
+        }
+        CatalogRequest::DescribeTenant(name) => {
+            ControlResponse::Tenant(Box::new(state.describe_tenant(now, health, name)))
         }
         CatalogRequest::ListSavepoints { prefix, after, limit } => {
             ControlResponse::Savepoints(state.savepoints.list_page(prefix, after, *limit))
@@ -589,7 +593,7 @@ fn count_collections(mutation: &CatalogMutation) -> usize {
         | CatalogMutation::CreateSavepoint { collections, .. }
         | CatalogMutation::AdvanceSavepoint { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
-        CatalogMutation::DropSavepoint { .. } => 1,
+        CatalogMutation::DropSavepoint { .. } | CatalogMutation::DropTenant(_) => 1,
         // A publication is larger than a batch, and must not take the whole capacity.
         CatalogMutation::PublishCollections(collections)
         | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
@@ -686,6 +690,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 )))
             }
             CatalogMutation::DrainNode { .. }
+            | CatalogMutation::DropTenant(_)
             | CatalogMutation::FinalizeUpgrade(_)
             | CatalogMutation::RemoveNode { .. } => Ok(()),
         },
@@ -697,6 +702,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             check_count(names.len())?;
             names.iter().try_for_each(|(name, _)| check_name(name))
         }
+        CatalogRequest::DescribeTenant(tenant) => validate_tenant(tenant),
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
         CatalogRequest::ListCollections { after: Some(after), .. }
         | CatalogRequest::ListHiddenCollections { after: Some(after) }

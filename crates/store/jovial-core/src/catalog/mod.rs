@@ -20,6 +20,7 @@ mod reports;
 mod restores;
 mod savepoints;
 mod state;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -33,6 +34,7 @@ pub use health::DEFAULT_REBUILD_DELAY;
 pub(crate) use leader::CatalogLeader;
 pub use placement::create_initial_topology;
 pub(crate) use state::CatalogState;
+pub use tenants::ErasureMark;
 pub use view::{CatalogDelta, CatalogView};
 
 /// Returns a collection's `name` from its first slash on. The rest may have further slashes.

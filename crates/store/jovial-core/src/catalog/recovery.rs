@@ -205,6 +205,7 @@ impl CatalogState {
         entries.extend(change.delta.collections.drain(..).map(|entry| (entry.id, entry)));
         self.drop_superseded(&mut entries);
         change.delta.collections = entries.into_values().collect();
+        self.revive_tenants(&mut change);
         change
     }
 

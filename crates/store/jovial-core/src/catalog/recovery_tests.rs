@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use jovial_proto::LeaseToken;
-use jovial_proto::control::{CatalogMutation, NewCollection, Predecessor};
+use jovial_proto::control::{CatalogMutation, NewCollection, Predecessor, TenantState};
 use jovial_proto::data::{Append, Attempt, Mutation};
-use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, TenantId, Timestamp};
 
 use super::recovery::Reconciliation;
 use super::state::{Action, Maintenance};
@@ -87,12 +87,7 @@ fn create_catalog(has_source: bool) -> TestCatalog {
     catalog
 }
 
-/// Returns the predecessor of `NAME` after `recovery`. Creates the name if it is free.
-fn recover_predecessor(
-    mut catalog: TestCatalog,
-    recovery: Action,
-    partition: &Partition,
-) -> Predecessor {
+fn recover_catalog(catalog: &mut TestCatalog, recovery: Action, partition: &Partition) {
     catalog.apply(recovery).unwrap();
     let report = CollectionReport {
         copies: Some(partition.list_copies()),
@@ -104,6 +99,15 @@ fn recover_predecessor(
         Reconciliation::new(&catalog.state, version, &[(GroupId(2), report)].into());
     catalog.apply(Action::Reconcile(reconciliation)).unwrap();
     catalog.apply(Action::ConfirmRecovery).unwrap();
+}
+
+/// Returns the predecessor of `NAME` after `recovery`. Creates the name if it is free.
+fn recover_predecessor(
+    mut catalog: TestCatalog,
+    recovery: Action,
+    partition: &Partition,
+) -> Predecessor {
+    recover_catalog(&mut catalog, recovery, partition);
     assert_eq!(catalog.create(&["other/source"]).unwrap()[0].predecessor, Predecessor::Unrecorded);
     let adopted = catalog.state.view.find_collection(NAME).map(|entry| entry.predecessor);
     adopted.unwrap_or_else(|| catalog.create(&[NAME]).unwrap()[0].predecessor)
@@ -142,4 +146,39 @@ fn list_highest_id_in_snapshot_once_it_is_removed() {
     let removal = Maintenance { removed_collections: vec![SOURCE], ..Default::default() };
     catalog.apply(Action::Maintain(removal)).unwrap();
     assert_eq!(list_removed(&catalog), [SOURCE]);
+}
+
+/// Returns a catalog whose only tenant has had `SOURCE`, and is being erased.
+fn create_erasing_catalog() -> TestCatalog {
+    let mut catalog = create_catalog(true);
+    catalog.mutate(CatalogMutation::DropTenant(TenantId(1))).unwrap();
+    let removal = Maintenance { removed_collections: vec![SOURCE], ..Default::default() };
+    catalog.apply(Action::Maintain(removal)).unwrap();
+    catalog.apply(Action::BeginErasure(Timestamp(10))).unwrap();
+    assert_eq!(catalog.state.view.find_tenant("t").unwrap().state, TenantState::Erasing);
+    catalog
+}
+
+#[test]
+fn revive_erasing_tenant_only_for_a_collection_that_lost_entries_created() {
+    for (id, expected_state) in [(SOURCE, None), (SUCCESSOR, Some(TenantState::Active))] {
+        let (mut catalog, mut partition) = (create_erasing_catalog(), Partition::default());
+        let erasure = catalog.state.view.erasure();
+        apply_placement(&mut partition, id, Some(build_placement()));
+        recover_catalog(&mut catalog, Action::Recover, &partition);
+        catalog.apply(Action::FinishErasure { unerased_nodes: Vec::new() }).unwrap();
+        let view = &catalog.state.view;
+        assert_eq!(view.find_tenant("t").map(|tenant| tenant.state), expected_state);
+        assert_eq!(view.find_collection(NAME).is_some(), expected_state.is_some());
+        assert_eq!(view.erasure(), erasure);
+    }
+}
+
+#[test]
+fn report_drops_of_an_erased_tenant_to_a_late_watch() {
+    let (version, mut catalog) =
+        (create_catalog(true).state.view.version(), create_erasing_catalog());
+    catalog.apply(Action::FinishErasure { unerased_nodes: Vec::new() }).unwrap();
+    let changes = catalog.state.get_collection_changes(Some("t"), version).collections;
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.id, it.is_dropped))), [(SOURCE, true)]);
 }

@@ -73,6 +73,7 @@ impl CatalogState {
                 Ok(change)
             }
             RestoreStep::Publish { collections, quotas } => {
+                quotas.iter().try_for_each(|(tenant, _)| self.check_tenant_active(tenant))?;
                 self.check_tenant_ids(quotas.len())?;
                 let mut change = self.plan_publication(collections)?;
                 change.events.retain(|_| !collections.is_empty());

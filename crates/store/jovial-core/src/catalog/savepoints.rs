@@ -6,7 +6,7 @@
 //!
 //! They age by the leaders' monotonic clocks, so a step of a wall clock or an outage expires none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -72,6 +72,16 @@ impl Savepoints {
         };
         let limit = (limit as usize).clamp(1, MAX_LISTED_ENTRIES);
         self.iter_after(prefix, after).take(limit).take_while(fits).cloned().collect()
+    }
+
+    /// Removes `ids` from every savepoint. Drops those that become empty, and those whose names
+    /// start with `prefix`.
+    pub fn remove_collections(&mut self, prefix: &str, ids: &BTreeSet<CollectionId>) {
+        self.0.retain(|name, SavepointEntry { collections, history_versions, .. }| {
+            let pairs = collections.iter().copied().zip(history_versions.iter().copied());
+            (*collections, *history_versions) = pairs.filter(|(id, _)| !ids.contains(id)).unzip();
+            !collections.is_empty() && !name.starts_with(prefix)
+        });
     }
 
     /// They go on holding, since their owners may still need that history.

@@ -79,6 +79,14 @@ pub(super) enum Action {
     ConfirmRecovery,
     /// This much time has passed on the leader's monotonic clock.
     AgeSavepoints(Duration),
+    /// Starts the erasure of the dropped tenants without a collection, which were deleted by this time.
+    BeginErasure(Timestamp),
+    /// Removes the tenants of the erasure, which only these silent nodes have not reported.
+    FinishErasure {
+        unerased_nodes: Vec<NodeId>,
+    },
+    /// These nodes have reported the latest erasure, or have left the cluster.
+    ClearUnerasedNodes(Vec<NodeId>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -141,6 +149,8 @@ pub(crate) struct CatalogState {
     /// which collections a restore published.
     pub(super) last_legacy_collection: Option<CollectionId>,
     pub(super) savepoints: Savepoints,
+    /// The nodes that may have rows of removed tenants.
+    pub(super) unerased_nodes: Vec<NodeId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -216,6 +226,17 @@ impl CatalogState {
             Action::ConfirmRecovery => self.has_unconfirmed_recovery = false,
             Action::AgeSavepoints(elapsed) => {
                 let change = self.age_savepoints(elapsed);
+                self.commit_change(timestamp, None, change);
+            }
+            Action::BeginErasure(deleted_at) => {
+                self.commit_change(timestamp, None, self.plan_erasure(deleted_at))
+            }
+            Action::FinishErasure { unerased_nodes } => {
+                let change = self.finish_erasure(unerased_nodes);
+                self.commit_change(timestamp, None, change);
+            }
+            Action::ClearUnerasedNodes(nodes) => {
+                let change = self.clear_unerased_nodes(&nodes);
                 self.commit_change(timestamp, None, change);
             }
             Action::RecoverWithTopology(topology) => {
@@ -397,16 +418,14 @@ impl CatalogState {
                 self.plan_move(collections, *partition)
             }
             CatalogMutation::CancelMoves(collections) => self.plan_cancellation(collections),
-            CatalogMutation::SetQuota { tenant, quota } => {
-                self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, *quota))
-            }
+            CatalogMutation::SetQuota { tenant, quota } => self.plan_quota(tenant, *quota),
             CatalogMutation::UpdateQuota { tenant, storage_bytes, write_bytes_per_sec } => {
                 let current = self.view.find_tenant(tenant).map(|it| it.quota).unwrap_or_default();
                 let quota = Quota {
                     storage_bytes: storage_bytes.unwrap_or(current.storage_bytes),
                     write_bytes_per_sec: write_bytes_per_sec.unwrap_or(current.write_bytes_per_sec),
                 };
-                self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, quota))
+                self.plan_quota(tenant, quota)
             }
             CatalogMutation::RegisterNode(node) => self.plan_registration(node),
             CatalogMutation::FinalizeUpgrade(version) => Ok(self.plan_finalization(*version)),
@@ -425,6 +444,7 @@ impl CatalogState {
                 self.advance_savepoint(name, collections, *since, *ttl)
             }
             CatalogMutation::DropSavepoint { name } => self.drop_savepoint(name),
+            CatalogMutation::DropTenant(tenant) => self.drop_tenant(*tenant),
         }?;
         let first_created = self.last_collection.0.saturating_add(1);
         self.commit_change(timestamp, Some(principal), change);
@@ -471,6 +491,11 @@ impl CatalogState {
             | CatalogMutation::CreateSavepoint { collections, .. }
             | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
                 self.describe_entries([], list_partitions(collections.iter().filter_map(get_entry)))
+            }
+            CatalogMutation::DropTenant(tenant) => {
+                let tenant = self.view.get_tenant(*tenant).into_iter();
+                let dropped = tenant.flat_map(|it| self.view.iter_tenant_dropped(Some(&it.name)));
+                self.describe_entries([], list_partitions(dropped))
             }
             CatalogMutation::RegisterNode(node) => self.describe_registration(node)?,
             CatalogMutation::Restore { .. }
@@ -542,9 +567,9 @@ impl CatalogState {
         if change.delta.count_entries() > 0 {
             self.commit_version(timestamp, principal, change, self.view.recovery_version());
         } else {
-            // A savepoint above another one changes no entry.
+            // A savepoint above another one changes no entry, and neither does a node's late erasure.
             for (kind, message) in change.events {
-                if kind == EventKind::Savepoint {
+                if matches!(kind, EventKind::Savepoint | EventKind::Tenant) {
                     self.events.record_event(timestamp, kind, principal, message);
                 }
             }
@@ -594,12 +619,12 @@ impl CatalogState {
         version: u64,
     ) -> CollectionChanges {
         let mut changes = CollectionChanges { version: self.view.version(), ..Default::default() };
-        let tenant = tenant.map(|name| self.view.find_tenant(name).map(|entry| entry.id));
+        // The tenant's id is gone once it is erased.
+        let prefix = tenant.map_or(String::new(), |name| format!("{name}/"));
         match self.iter_deltas(version) {
             Some(deltas) => {
                 let entries = deltas.flat_map(|delta| &delta.collections);
-                let selected = entries
-                    .filter(|it| !it.is_hidden && tenant.is_none_or(|id| id == Some(it.tenant)));
+                let selected = entries.filter(|it| !it.is_hidden && it.name.starts_with(&prefix));
                 changes.collections = selected.take(MAX_CATALOG_BATCH + 1).cloned().collect();
                 if changes.collections.len() > MAX_CATALOG_BATCH {
                     (changes.is_reset, changes.collections) = (true, Vec::new());

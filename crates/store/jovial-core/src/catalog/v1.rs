@@ -146,7 +146,7 @@ impl From<State> for CatalogState {
             tenants: state.tenants,
             collections: state.collections.into_iter().map(Into::into).collect(),
             removed_collections: state.removed_collections,
-            recovery_version: None,
+            ..CatalogDelta::default()
         };
         let view = CatalogView::from(snapshot);
         Self {

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use jovial_proto::control::{CollectionEntry, TenantEntry, Topology};
+use jovial_proto::control::{CollectionEntry, TenantEntry, TenantState, Topology};
 use jovial_types::{CollectionId, GroupId, TenantId};
 use serde::{Deserialize, Serialize};
+
+use super::ErasureMark;
 
 /// The entries that changed between two versions of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,10 @@ pub struct CatalogDelta {
     pub removed_collections: Vec<CollectionId>,
     /// The value of [`CatalogView::recovery_version`] at `version`.
     pub recovery_version: Option<u64>,
+    /// Dropped tenants that are erased.
+    pub removed_tenants: Vec<TenantId>,
+    /// `None` if it is unchanged, or there has been none.
+    pub erasure: Option<ErasureMark>,
 }
 
 impl CatalogDelta {
@@ -37,6 +43,7 @@ impl CatalogDelta {
             + self.tenants.len()
             + self.collections.len()
             + self.removed_collections.len()
+            + self.removed_tenants.len()
     }
 }
 
@@ -56,6 +63,9 @@ pub struct CatalogView {
     topology: Topology,
     tenants: BTreeMap<TenantId, TenantEntry>,
     tenant_ids: BTreeMap<Arc<str>, TenantId>,
+    /// The tenants that are not `Active`.
+    dropped_tenants: BTreeSet<TenantId>,
+    erasure: Option<ErasureMark>,
     collections: BTreeMap<CollectionId, CollectionEntry>,
     /// The collections that are neither dropped nor hidden.
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
@@ -117,15 +127,19 @@ impl CatalogView {
         self.tenant_ids.values().map(|tenant| &self.tenants[tenant])
     }
 
-    /// Iterates in order of name over the tenants above `after`, each with its number of names.
-    pub(super) fn iter_tenants_after(
-        &self,
-        after: &str,
-    ) -> impl Iterator<Item = (&TenantEntry, usize)> {
+    /// Iterates in order of name over the tenants above `after`.
+    pub(super) fn iter_tenants_after(&self, after: &str) -> impl Iterator<Item = &TenantEntry> {
         let ids = self.tenant_ids.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
-        ids.map(|(_, id)| {
-            (&self.tenants[id], self.tenant_sizes.get(id).map_or(0, |it| it.name_count))
-        })
+        ids.map(|(_, id)| &self.tenants[id])
+    }
+
+    pub fn iter_dropped_tenants(&self) -> impl Iterator<Item = &TenantEntry> {
+        self.dropped_tenants.iter().map(|tenant| &self.tenants[tenant])
+    }
+
+    /// Returns the latest erasure that the catalog has demanded.
+    pub fn erasure(&self) -> ErasureMark {
+        self.erasure.unwrap_or_default()
     }
 
     /// Also returns a dropped collection, until it is removed.
@@ -181,6 +195,11 @@ impl CatalogView {
         self.tenant_sizes.get(&tenant).map_or(0, |size| size.entry_count)
     }
 
+    /// Returns the number of collections of `tenant` that are neither dropped nor hidden.
+    pub(super) fn count_tenant_names(&self, tenant: TenantId) -> usize {
+        self.tenant_sizes.get(&tenant).map_or(0, |size| size.name_count)
+    }
+
     /// Iterates in order of id, with the dropped collections.
     pub fn iter_collections(&self) -> impl ExactSizeIterator<Item = &CollectionEntry> {
         self.collections.values()
@@ -232,6 +251,8 @@ impl CatalogView {
             collections: self.collections.values().cloned().collect(),
             removed_collections: Vec::new(),
             recovery_version: self.recovery_version,
+            removed_tenants: Vec::new(),
+            erasure: self.erasure,
         }
     }
 
@@ -249,7 +270,16 @@ impl CatalogView {
         for tenant in &delta.tenants {
             self.tenant_ids.insert(tenant.name.clone(), tenant.id);
             self.tenants.insert(tenant.id, tenant.clone());
+            match tenant.state {
+                TenantState::Active => self.dropped_tenants.remove(&tenant.id),
+                _ => self.dropped_tenants.insert(tenant.id),
+            };
         }
+        for tenant in delta.removed_tenants.iter().filter_map(|id| self.tenants.remove(id)) {
+            self.tenant_ids.remove(&tenant.name);
+            self.dropped_tenants.remove(&tenant.id);
+        }
+        self.erasure = delta.erasure.or(self.erasure);
         if delta.is_snapshot() {
             self.load_collections(&delta.collections);
             return true;

@@ -101,6 +101,10 @@ pub struct NodeReport {
     pub read_token: Option<u64>,
     /// Of its replicas that have any.
     pub loads: Vec<(GroupId, ReplicaLoad)>,
+    /// The version of the latest `ErasureMark` that the node's disk has completed.
+    pub erased_version: u64,
+    /// While a tenant is dropped, a timestamp at or above the deletions that the node has reported.
+    pub published: Timestamp,
 }
 
 /// Rates per second of the reads that one replica has served and, on the leader, of the writes.

@@ -99,6 +99,7 @@ impl ApplyJob {
         replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
         jovial_proto::hops::trace_index("applied", group, index);
         let closed = replica.state.closed();
+        replica.unerased_since.get_or_insert(closed);
         for (command, applied) in entry.commands.iter().zip(&results) {
             if let Some((id, participants)) = get_attempt(command)
                 && (matches!(applied, Applied::Vote(_)) || watches.contains(&(group, id)))

@@ -22,6 +22,8 @@ pub struct PartitionReplica {
     pub applied_index: u64,
     /// The term of that entry, or 0 if it is that of a checkpoint.
     pub applied_term: u64,
+    /// No erasure has covered what the replica has applied since then. `None` while it is empty.
+    pub unerased_since: Option<Timestamp>,
     pub announcer: Announcer,
     pub reads: Reads,
     pub load: LoadMeter,
@@ -31,7 +33,9 @@ pub struct PartitionReplica {
 impl PartitionReplica {
     pub fn new(state: Partition, applied_index: u64) -> Self {
         let (announcer, reads, load) = Default::default();
-        Self { state, applied_index, applied_term: 0, announcer, reads, load, leader: None }
+        let unerased_since = Some(state.closed()).filter(|closed| *closed > Timestamp::MIN);
+        let (applied_term, leader) = (0, None);
+        Self { state, applied_index, applied_term, unerased_since, announcer, reads, load, leader }
     }
 
     /// Returns the highest published timestamp at or below which no further command takes a stamp.

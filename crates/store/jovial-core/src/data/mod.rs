@@ -13,6 +13,7 @@
 mod apply_jobs;
 mod applying;
 mod credits;
+mod erasure;
 mod floor_queue;
 mod forwarding;
 mod leader;
@@ -106,6 +107,7 @@ pub struct DataPlane {
     deferral: Deferral,
     merged: MergedRequests,
     job_runner: Option<JobRunner>,
+    erased_version: u64,
     is_stopping: bool,
     next_follow_at: Monotonic,
     next_check_at: Monotonic,
@@ -161,6 +163,7 @@ impl DataPlane {
             merged: MergedRequests::default(),
             job_runner: None,
             tenant_bytes: BTreeMap::new(),
+            erased_version: 0,
             is_stopping: false,
             next_follow_at: now.monotonic,
             next_check_at: now.monotonic,
@@ -425,7 +428,16 @@ impl DataPlane {
             .any(|it| self.is_initial_voter_missing(it.group))
             .then(|| self.link.read_token());
         let loads = self.build_load_reports(now);
-        let report = NodeReport { partitions, is_stopping: self.is_stopping, read_token, loads };
+        // An earlier cluster version has no dropped tenant, and cannot send the timestamp.
+        let dropped_tenant = self.link.catalog().iter_dropped_tenants().next();
+        let report = NodeReport {
+            partitions,
+            is_stopping: self.is_stopping,
+            read_token,
+            loads,
+            erased_version: self.get_erased_version(),
+            published: dropped_tenant.map_or(Timestamp::MIN, |_| self.link.timeline().published()),
+        };
         self.link.set_report(report);
         self.next_report_at = now + REPORT_INTERVAL;
     }

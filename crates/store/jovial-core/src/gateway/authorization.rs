@@ -14,7 +14,7 @@ use super::access_set::AccessSet;
 use super::tenants::TenantIndex;
 
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
-pub(super) const SYSTEM_TENANT: &str = "system";
+pub(crate) const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
 /// Has the numbers of replicas.
 const CLUSTERS_TABLE: &str = "clusters";
@@ -340,6 +340,13 @@ fn authorize_catalog(
         }
         CatalogRequest::ListTenants { .. } => {
             require(can_read_all(role), principal, || "list tenants".into())
+        }
+        CatalogRequest::DescribeTenant(tenant) => {
+            let is_allowed = is_allowed(role, Access::Read, tenant, CollectionKind::Table);
+            require(is_allowed, principal, || format!("describe tenant {}", quote(tenant)))
+        }
+        CatalogRequest::Mutate { mutation: CatalogMutation::DropTenant(_), .. } => {
+            require(*role == Role::Session, principal, || "drop a tenant".into())
         }
         // The catalog accepts only the collections of the tenant in the savepoint's name.
         CatalogRequest::Mutate {

@@ -30,12 +30,16 @@ impl TenantIndex {
         self.is_recovering = delta.recovery_version.is_some();
         if delta.is_snapshot() {
             self.collections.clear();
+            self.tenants.clear();
             // A recovered catalog may issue ids below the highest that its lost entries had.
             self.highest_collection = None;
         }
         for entry in &delta.tenants {
             self.has_quotas |= entry.quota != Default::default();
             self.tenants.insert(entry.id, entry.clone());
+        }
+        for tenant in &delta.removed_tenants {
+            self.tenants.remove(tenant);
         }
         for entry in &delta.collections {
             let (tenant, kind, name) = (entry.tenant, entry.kind, entry.name.clone());

@@ -18,7 +18,7 @@ use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
 use super::raft::Role;
 use super::raft_core::WriteProgress;
-use super::retention::limit_log_memory;
+use super::retention::{LogErasure, limit_log_memory};
 use super::sync_queue::SyncQueue;
 use super::timing::{CONTROL_TIMING, DATA_TIMING, TICK};
 use crate::routing::Congestion;
@@ -81,6 +81,8 @@ pub struct ReplicaHost {
     log_budget: LogBudget,
     /// The memory of all logs at the latest tick.
     log_bytes: usize,
+    /// The log command that completes the truncations of an erasure, once they are all written.
+    erasure_sequence: Option<u64>,
 }
 
 impl ReplicaHost {
@@ -112,6 +114,7 @@ impl ReplicaHost {
                 config.log_memory_bytes / if plane == PlaneKind::Control { 4 } else { 1 },
             ),
             log_bytes: 0,
+            erasure_sequence: None,
         };
         for (group, stored) in restored.take_plane(plane).groups {
             if stored.log.state.is_removed {
@@ -480,6 +483,23 @@ impl ReplicaHost {
         self.sync_queue.unsynced_bytes() > self.log_budget.get_limit_bytes() / 2
             || (self.log_bytes > limit_bytes
                 && self.replicas.by_group.get(&group).is_some_and(|it| is_large(it)))
+    }
+
+    /// Has each replica take a checkpoint, and discard the entries that it has applied by now.
+    pub fn begin_erasure(&mut self) {
+        for core in self.replicas.by_group.values_mut().map(|replica| &mut replica.raft.core) {
+            core.erasure = Some(LogErasure::new(core.log.applied().index));
+        }
+        self.erasure_sequence = None;
+    }
+
+    /// Returns whether the truncations of `begin_erasure` are synced, and destroyed replicas have no data.
+    pub fn check_erasure(&mut self) -> bool {
+        let queue = &self.sync_queue;
+        self.replicas.by_group.values().all(|replica| replica.raft.core.erasure.is_none())
+            && self.destroying.is_empty()
+            && *self.erasure_sequence.get_or_insert(queue.next_sequence() - 1)
+                <= self.node_state.synced_sequence
     }
 
     /// Returns the status of the local replica of `group`.

@@ -13,6 +13,7 @@ use super::log::RaftLog;
 use super::membership::Membership;
 use super::message::{Body, GroupMessage, Identity, Incarnation};
 use super::quorum::Quorum;
+use super::retention::LogErasure;
 use crate::storage::StorageCommand;
 
 /// What the storage engine has lost. The Raft log is intact, so the replica still votes and acknowledges.
@@ -55,6 +56,7 @@ pub struct RaftCore {
     pub lagging_ticks: u32,
     pub corruption: Corruption,
     pub checkpoints: CheckpointState,
+    pub erasure: Option<LogErasure>,
     /// The recipients of the snapshots that the storage engine is sending.
     pub snapshot_recipients: BTreeSet<NodeId>,
     pub written: WriteProgress,
@@ -83,6 +85,7 @@ impl RaftCore {
             lagging_ticks: u32::MAX,
             corruption: Corruption::None,
             checkpoints: CheckpointState::new(state.truncated.index, 0),
+            erasure: None,
             snapshot_recipients: BTreeSet::new(),
             written: WriteProgress {
                 state,

@@ -5,6 +5,39 @@ use std::cmp::Reverse;
 use super::leader::Leader;
 use super::raft::Raft;
 
+/// How long an erasure keeps entries for a follower, which otherwise needs a snapshot.
+const ERASURE_GRACE_TICKS: u32 = 60;
+
+/// A demand that neither the log nor its archive have the entries up to `index`.
+pub struct LogErasure {
+    index: u64,
+    grace_ticks: u32,
+}
+
+impl LogErasure {
+    pub fn new(index: u64) -> Self {
+        Self { index, grace_ticks: ERASURE_GRACE_TICKS }
+    }
+}
+
+fn advance_erasure(raft: &mut Raft) {
+    let core = &mut raft.core;
+    let Some(LogErasure { index, grace_ticks }) = &mut core.erasure else { return };
+    *grace_ticks = grace_ticks.saturating_sub(1);
+    let (index, is_needed) = (*index, core.replicated_index < *index);
+    core.checkpoints.is_due |= core.checkpoints.requested_index < index;
+    if is_needed && *grace_ticks > 0 {
+        return;
+    }
+    truncate_log(raft, index);
+    let core = &mut raft.core;
+    if core.log.truncated().index >= index {
+        core.archive.discard_entries(&mut core.storage_commands);
+        core.archive.is_lost |= is_needed;
+        core.erasure = None;
+    }
+}
+
 /// Requests checkpoints and truncates, and returns the memory in use.
 ///
 /// Half of `budget_bytes` is for entries that no checkpoint covers yet. The rest retains older
@@ -22,6 +55,7 @@ pub fn limit_log_memory(replicas: &mut [&mut Raft], budget_bytes: usize) -> usiz
             raft.core.checkpoints.is_due = true;
             unsaved_bytes -= group_bytes;
         }
+        advance_erasure(raft);
         truncate_log(raft, raft.core.replicated_index);
         let core = &mut raft.core;
         if core.replicated_index >= core.log.truncated().index {

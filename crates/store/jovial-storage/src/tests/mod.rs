@@ -5,6 +5,8 @@ mod archive;
 #[cfg(test)]
 mod counts;
 #[cfg(test)]
+mod erasure;
+#[cfg(test)]
 mod faults;
 pub mod fuzzing;
 mod harness;

@@ -28,6 +28,7 @@ pub fn create_catalog_at(version: u64, quota: Quota) -> CatalogView {
         quota,
         is_over_storage_quota: quota.storage_bytes.is_some(),
         partition: GroupId(2),
+        state: Default::default(),
     };
     let create_entry = |id, tenant, name: &str| CollectionEntry {
         id,

@@ -1,0 +1,231 @@
+//! Dropping tenants on real processes. The tests search the data directories for the rows.
+
+mod common;
+
+use std::path::{Path, PathBuf};
+
+use common::{TestCluster, run_command, wait_until};
+use jovial_cluster::Signal;
+use serde_json::{Value, json};
+
+const SECRET: &str = "secret-of-acme";
+const TABLE: &str = "acme/orders";
+const KEPT_TABLE: &str = "other/orders";
+
+fn find_files_with_secret(path: &Path) -> Vec<PathBuf> {
+    if let Ok(entries) = std::fs::read_dir(path) {
+        return entries.flatten().flat_map(|entry| find_files_with_secret(&entry.path())).collect();
+    }
+    // A file may be deleted meanwhile. The conversion keeps ASCII, and its search is fast in a debug build.
+    let contents = std::fs::read(path).unwrap_or_default();
+    Vec::from_iter(String::from_utf8_lossy(&contents).contains(SECRET).then(|| path.to_owned()))
+}
+
+fn list_secret_files(cluster: &TestCluster, node_index: usize) -> Vec<PathBuf> {
+    find_files_with_secret(cluster.get_data_directory(node_index))
+}
+
+#[track_caller]
+fn assert_erased(cluster: &TestCluster, node_indexes: impl IntoIterator<Item = usize>) {
+    for index in node_indexes {
+        assert_eq!(list_secret_files(cluster, index), [] as [PathBuf; 0]);
+    }
+}
+
+fn commit_rows(
+    cluster: &TestCluster,
+    arguments: &[&str],
+    table: &str,
+    text: &str,
+    row_count: usize,
+) {
+    let build_row =
+        |index| json!({"table": table, "key": format!("{text}-{index}"), "value": text});
+    let line = json!({"writes": Vec::from_iter((0..row_count).map(build_row))});
+    cluster.run_with_input(&[&["commit"], arguments].concat(), line.to_string()).expect_success();
+}
+
+/// Creates two tenants' tables in one partition. `TABLE` is too small for its drop to cause a merge.
+fn create_tables(cluster: &TestCluster) {
+    cluster.run(&["collection", "create", TABLE, KEPT_TABLE]);
+    let partition = cluster.run(&["collection", "show", TABLE])[0]["partition"].to_string();
+    cluster.run(&["collection", "move", KEPT_TABLE, "--to", &partition]);
+    commit_rows(cluster, &[], KEPT_TABLE, "a-row-that-stays", 5000);
+    commit_rows(cluster, &[], TABLE, SECRET, 20);
+}
+
+fn wait_for_flush(cluster: &TestCluster, node_index: usize) {
+    wait_until("a batch file with the rows", || {
+        !find_files_with_secret(&cluster.get_data_directory(node_index).join("data")).is_empty()
+    });
+}
+
+fn list_names(cluster: &TestCluster, arguments: &[&str]) -> Vec<Value> {
+    cluster.run(arguments).iter().map(|line| line["name"].clone()).collect()
+}
+
+fn has_event(cluster: &TestCluster, text: &str) -> bool {
+    cluster.run(&["events"]).iter().any(|event| event["message"].as_str().unwrap().contains(text))
+}
+
+#[test]
+fn erase_everything_of_a_tenant_and_create_it_again() {
+    let mut cluster = TestCluster::start(3);
+    for role in ["controller", "worker"] {
+        let arguments = vec![role.into(), "--cluster=c1".into()];
+        cluster.spawn_service(role, &jovial_net::Role::Local, None, arguments).unwrap();
+    }
+    create_tables(&cluster);
+    cluster.run(&["collection", "create", "acme/moved", "acme/dropped"]);
+    commit_rows(&cluster, &["--stream", "acme/loader"], "acme/moved", SECRET, 20);
+    commit_rows(&cluster, &[], "acme/dropped", SECRET, 20);
+    cluster.run(&["collection", "set-metadata", TABLE, SECRET]);
+    cluster.run(&[
+        "view",
+        "create",
+        "acme/copy",
+        "--cluster=c1",
+        "--op=union",
+        "--input",
+        TABLE,
+        "acme/moved",
+    ]);
+    assert_eq!(cluster.read_keys("acme/copy").len(), 20);
+    cluster.run(&["savepoint", "create", "acme/own", TABLE, "acme/dropped", "--ttl", "1h"]);
+    cluster.run(&["savepoint", "create", "shared", TABLE, KEPT_TABLE, "--ttl", "1h"]);
+    cluster.run(&["collection", "drop", "acme/dropped"]);
+    wait_for_flush(&cluster, 0);
+    cluster.run(&["collection", "move", "acme/moved", "--to", "9"]);
+    commit_rows(&cluster, &[], TABLE, SECRET, 300);
+    cluster.run(&["tenant", "set-quota", "acme", "--storage", "1B", "--write-rate", "1KiB"]);
+
+    let record = cluster.run(&["tenant", "drop", "acme", "--wait"]).remove(0);
+    assert_erased(&cluster, 0..3);
+    assert_eq!((&record["erased"], &record["unerased_nodes"]), (&json!(true), &json!([])));
+    assert_eq!(list_names(&cluster, &["tenant", "list"]), ["other", "system"]);
+    assert!(cluster.read_keys("system/views").is_empty());
+    assert_eq!(list_names(&cluster, &["savepoint", "list"]), ["shared"]);
+    assert_eq!(
+        cluster.run(&["savepoint", "advance", "shared"])[0]["collections"],
+        json!([KEPT_TABLE])
+    );
+    cluster.run_with_input(&["tenant", "drop", "acme"], "").expect_error("not_found");
+    cluster.run_with_input(&["tenant", "drop", "system"], "").expect_error("invalid");
+
+    cluster.run(&["collection", "create", TABLE]);
+    commit_rows(&cluster, &["--stream", "acme/loader"], TABLE, "new", 1);
+    assert_eq!(cluster.run(&["tenant", "show", "acme"])[0]["quota"]["storage_bytes"], Value::Null);
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(cluster.read_keys(TABLE), ["new-0"]);
+    assert_eq!(cluster.read_keys(KEPT_TABLE).len(), 5000);
+    assert_erased(&cluster, 0..3);
+}
+
+#[test]
+fn wait_for_a_hold_through_a_failover_and_refuse_the_name_meanwhile() {
+    let mut cluster = TestCluster::start(3);
+    create_tables(&cluster);
+    let mut hold = cluster.spawn(&["hold", "acquire", TABLE]);
+    hold.read_line();
+    let record = cluster.run(&["tenant", "drop", "acme"]).remove(0);
+    assert_eq!(
+        (&record["erased"], &record["holds"][0]["collection"]),
+        (&json!(false), &json!(TABLE))
+    );
+    assert_eq!(cluster.run(&["tenant", "show", "acme"])[0]["state"], "dropping");
+    for arguments in [
+        &["collection", "create", "acme/new"][..],
+        &["tenant", "set-quota", "acme", "--storage", "1GiB"],
+    ] {
+        cluster.run_with_input(arguments, "").expect_error("conflict");
+    }
+
+    let waiting = cluster.spawn(&["tenant", "drop", "acme", "--wait"]);
+    hold.send_signal(Signal::SIGTERM);
+    hold.wait_for_exit();
+    let get_state = || cluster.run(&["tenant", "list"])[0]["state"].clone();
+    wait_until("the erasure to begin", || get_state() != "dropping");
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    let record = waiting.read_line();
+    let is_unerased =
+        |index: &usize| record["unerased_nodes"].as_array().unwrap().contains(&json!(index + 1));
+    assert_erased(&cluster, (0..3).filter(|index| !is_unerased(index)));
+    assert_eq!(cluster.read_keys(KEPT_TABLE).len(), 5000);
+}
+
+#[test]
+fn erase_a_node_that_was_down_when_it_is_back() {
+    let mut cluster = TestCluster::start(3);
+    create_tables(&cluster);
+    wait_for_flush(&cluster, 2);
+    cluster.nodes[2].kill();
+    commit_rows(&cluster, &[], TABLE, SECRET, 20);
+    let record = cluster.run(&["tenant", "drop", "acme", "--wait"]).remove(0);
+    assert_erased(&cluster, 0..2);
+    assert_eq!(record["unerased_nodes"], json!([3]));
+    let needs_attention = |cluster: &TestCluster| {
+        let status = cluster.run_with_input(&["status"], "").get_lines().remove(0);
+        status["attention"].to_string().contains("node 3 missed the erasure")
+    };
+    assert!(needs_attention(&cluster));
+
+    cluster.nodes[2].restart().unwrap();
+    wait_until("the late erasure", || has_event(&cluster, "node 3 has erased"));
+    assert_erased(&cluster, 0..3);
+    assert!(!needs_attention(&cluster));
+    cluster.nodes[0].kill();
+    assert_eq!(cluster.read_keys(KEPT_TABLE).len(), 5000);
+}
+
+#[test]
+fn restore_an_erased_tenant_from_an_earlier_backup_only() {
+    let cluster = TestCluster::start(1);
+    create_tables(&cluster);
+    let [earlier, later] = ["earlier", "later"].map(|name| cluster.directory().join(name));
+    cluster.run(&["backup", earlier.to_str().unwrap()]);
+    cluster.run(&["tenant", "drop", "acme", "--wait"]);
+    cluster.run(&["backup", later.to_str().unwrap()]);
+    assert!(
+        !find_files_with_secret(&earlier).is_empty() && find_files_with_secret(&later).is_empty()
+    );
+
+    cluster.run(&["restore", earlier.to_str().unwrap(), "--tenant", "acme"]);
+    assert_eq!(cluster.read_keys(TABLE).len(), 20);
+    cluster.run(&["tenant", "drop", "acme", "--wait"]);
+    assert_erased(&cluster, [0]);
+}
+
+#[test]
+fn erase_a_tenant_beside_a_continuous_backup() {
+    let cluster = TestCluster::start(1);
+    create_tables(&cluster);
+    let directory = cluster.directory().join("backup");
+    let backup = cluster.spawn(&["backup", directory.to_str().unwrap(), "--continuous"]);
+    backup.read_line();
+    cluster.run(&["tenant", "drop", "acme", "--wait"]);
+    assert_erased(&cluster, [0]);
+    let timestamp = cluster.commit_row(KEPT_TABLE, "last", "");
+    while backup.read_line()["upper"].as_u64().unwrap() <= timestamp {}
+
+    let target = TestCluster::start(1);
+    target.run(&["restore", directory.to_str().unwrap()]);
+    assert_eq!(list_names(&target, &["tenant", "list"]), ["other"]);
+}
+
+#[test]
+fn let_a_tenant_see_only_itself_and_drop_nothing() {
+    let cluster = TestCluster::start_with(1, |options| options.is_tls_enabled = true);
+    cluster.run(&["collection", "create", TABLE, KEPT_TABLE]);
+    let credential = cluster.issue_credential("shop", &"tenant:acme".parse().unwrap()).unwrap();
+    let run_as_tenant = |arguments: &[&str]| {
+        let mut command = cluster.create_command(arguments);
+        command.env("JOVIAL_TLS_DIR", credential.as_ref().unwrap());
+        run_command(command, "")
+    };
+    assert_eq!(run_as_tenant(&["tenant", "show", "acme"]).expect_success()[0]["state"], "active");
+    run_as_tenant(&["tenant", "show", "other"]).expect_error("denied");
+    for tenant in ["acme", "other"] {
+        run_as_tenant(&["tenant", "drop", tenant, "--force"]).expect_error("denied");
+    }
+}

@@ -1,0 +1,73 @@
+//! The calls on tenants.
+
+use jovial_api as api;
+use jovial_client::diagnosis::format_variant;
+use jovial_client::{ErasureProgress, Result, TenantDescription, TenantId};
+
+use crate::access::Caller;
+use crate::session::{Session, translate_fenced};
+
+impl Session {
+    pub async fn list_tenants(
+        &self,
+        caller: &Caller,
+        request: api::ListTenantsRequest,
+    ) -> Result<api::ListTenantsResponse> {
+        let tenant = caller.authorize_listing(&request.tenant)?;
+        let _permit = self.listings.take_units(caller, 1)?;
+        let _slot = self.listing_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        self.connection_backlog.check_capacity(caller)?;
+        let mut tenants = match tenant {
+            Some(tenant) => {
+                Vec::from_iter(self.client.get_tenant_details(tenant).await?.description)
+            }
+            None => self.client.list_tenants().await?,
+        };
+        tenants.retain(|tenant| caller.authorize_tenant(&tenant.entry.name).is_ok());
+        Ok(api::ListTenantsResponse { tenants: tenants.into_iter().map(to_api_tenant).collect() })
+    }
+
+    pub async fn drop_tenant(
+        &self,
+        caller: &Caller,
+        request: api::DropTenantRequest,
+    ) -> Result<api::DropTenantResponse> {
+        caller.authorize_tenant_drop(&request.tenant)?;
+        let permit = self.take_name_memory(caller, std::slice::from_ref(&request.tenant))?;
+        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        let client = self.client.clone();
+        let remove = async move {
+            let _slot = slot;
+            jovial_reconciler::drop_tenant(&client, &request.tenant, request.force).await
+        };
+        let id = self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
+        Ok(api::DropTenantResponse { tenant_id: id.0 })
+    }
+
+    pub async fn get_erasure(
+        &self,
+        caller: &Caller,
+        request: api::GetErasureRequest,
+    ) -> Result<api::GetErasureResponse> {
+        caller.authorize_tenant_drop(&request.tenant)?;
+        let _permit = self.listings.take_units(caller, 1)?;
+        let id = TenantId(request.tenant_id);
+        let progress = self.client.get_erasure_progress(&request.tenant, id).await?;
+        let mut response =
+            api::GetErasureResponse { progress: progress.to_string(), ..Default::default() };
+        if let ErasureProgress::Erased { unerased_nodes } = progress {
+            response.is_erased = true;
+            response.unerased_nodes = unerased_nodes.iter().map(|node| node.0).collect();
+        }
+        Ok(response)
+    }
+}
+
+fn to_api_tenant(tenant: TenantDescription) -> api::Tenant {
+    api::Tenant {
+        name: tenant.entry.name.to_string(),
+        state: format_variant(&tenant.entry.state),
+        collection_count: tenant.collection_count,
+        stored_bytes: tenant.stored_bytes,
+    }
+}
