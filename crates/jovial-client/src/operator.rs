@@ -7,13 +7,14 @@ use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, CollectionEntry,
     ControlRequest, ControlResponse, Event, LeaseDescription, MAX_LISTED_ENTRIES, NodeEntry, Quota,
-    TenantDescription, Topology,
+    Settings, TenantDescription, Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{
-    CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
+    ClusterVersion, CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result,
+    Timestamp,
 };
 
 use crate::collection::group_by_partition;
@@ -251,6 +252,28 @@ impl Client {
         self.change_catalog(CatalogMutation::SetQuota { tenant: tenant.into(), quota })
             .await
             .map(drop)
+    }
+
+    /// Returns the cluster's settings that differ from their defaults.
+    pub async fn get_settings(&self) -> Result<Settings> {
+        let known_version = self.router().get_topology().get_cluster_version();
+        match self.query_catalog(CatalogRequest::GetSettings, self.get_deadline()).await {
+            Ok(response) => extract_response!(response, ControlResponse::Settings(it) => it),
+            // A cluster of version 5 refuses the request, and has no settings.
+            Err(error)
+                if error.kind == ErrorKind::Invalid && known_version < ClusterVersion::V6 =>
+            {
+                Ok(Settings::default())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Changes the [`Setting`](crate::Setting) `key`, or with `None` restores its default. Needs an
+    /// operator. Each node adopts it as soon as it hears from the catalog.
+    pub async fn change_setting(&self, key: &str, value: Option<&str>) -> Result<()> {
+        let (key, value) = (key.into(), value.map(Into::into));
+        self.change_catalog(CatalogMutation::ChangeSetting { key, value }).await.map(drop)
     }
 
     /// Returns the current entry of each of `ids`, with its placement, or `None` if it is removed.

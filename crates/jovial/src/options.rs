@@ -1,17 +1,22 @@
 //! Options that every command accepts.
 
 use std::io::IsTerminal;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use jovial_client::ClientConfig;
 use jovial_net::{AddressMap, SecurityArgs, parse_address};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, Registry, reload};
 
 use crate::log_queue::{LogWriter, start_log_thread};
 use crate::output::Output;
 
 const DEFAULT_STORE_ADDRESS: &str = "127.0.0.1:7400";
+
+/// Replaces the filter of the logs, and the value of `--log`.
+static LOG_FILTER: OnceLock<(reload::Handle<EnvFilter, Registry>, String)> = OnceLock::new();
 
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Global options")]
@@ -80,16 +85,26 @@ impl GlobalOptions {
 
     pub fn start_logging(&self) {
         start_log_thread();
-        let subscriber = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::new(&self.log))
+        let (filter, handle) = reload::Layer::new(EnvFilter::new(&self.log));
+        LOG_FILTER.get_or_init(|| (handle, self.log.clone()));
+        let subscriber = tracing_subscriber::registry().with(filter);
+        let layer = tracing_subscriber::fmt::layer()
             .with_ansi(std::io::stderr().is_terminal())
             // They would bypass the queue.
             .log_internal_errors(false)
             .with_writer(|| LogWriter);
         match self.log_format {
-            LogFormat::Text => subscriber.init(),
-            LogFormat::Json => subscriber.json().init(),
+            LogFormat::Text => subscriber.with(layer).init(),
+            LogFormat::Json => subscriber.with(layer.json()).init(),
         }
+    }
+}
+
+/// Replaces the filter of this process's logs. `None` restores that of `--log`.
+pub fn set_log_filter(filter: Option<&str>) {
+    if let Some((handle, option)) = LOG_FILTER.get() {
+        let filter = EnvFilter::new(filter.unwrap_or(option));
+        handle.reload(filter).expect("the global subscriber is never dropped");
     }
 }
 

@@ -478,6 +478,7 @@ async fn reserve_administration_for_operators() {
                 quota: Quota::default(),
             }),
             wrap_mutation(CatalogMutation::RegisterNode(NodeAddress::default())),
+            wrap_mutation(CatalogMutation::ChangeSetting { key: "log".into(), value: None }),
             wrap_mutation(CatalogMutation::RemoveNode { node: NodeId(1) }),
         ] {
             assert!(requester.is_denied(request.clone()).await, "{role}: {request:?}");

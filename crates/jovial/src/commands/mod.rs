@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod check;
 mod client;
+mod config;
 mod node;
 mod services;
 mod store;
@@ -24,6 +25,9 @@ pub enum Command {
     Services(services::Command),
     #[command(flatten)]
     Node(node::Command),
+    /// Show and change the settings of the running cluster
+    #[command(subcommand)]
+    Config(config::Command),
     /// Follow and finalize a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Command),
@@ -42,6 +46,7 @@ impl Command {
             Self::Client(command) => command.run(options),
             Self::Services(command) => command.run(options),
             Self::Node(command) => command.run(options),
+            Self::Config(command) => command.run(options),
             Self::Upgrade(command) => command.run(options),
             Self::Backup(command) => command.run(options),
             Self::Bench(command) => command.run(options),

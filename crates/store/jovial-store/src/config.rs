@@ -51,6 +51,9 @@ pub struct StoreConfig {
     /// The threads that decode client requests while the data thread is busy. With 0 the data thread
     /// always does that, and sends replies and frames too, which is faster without a spare core.
     pub client_threads: usize,
+    /// Is called with the cluster's `log` setting whenever it changes. The caller owns the subscriber.
+    #[serde(skip)]
+    pub set_log_filter: fn(Option<&str>),
 }
 
 pub(crate) fn get_core_count() -> usize {
@@ -69,6 +72,7 @@ impl Default for StoreConfig {
             data_dir: None,
             zone: String::new(),
             marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
+            set_log_filter: |_| {},
             memory_limit: None,
             available_memory_bytes: jovial_cluster::read_available_memory_bytes() as u64,
             snapshot_rate: ByteSize::mib(64),

@@ -126,6 +126,7 @@ impl Member {
         })?;
         tokio::spawn(measure_load(member.clone(), node.counters.clone()));
         tokio::spawn(monitor_memory(node.clone(), member.engine.clone()));
+        tokio::spawn(follow_log_setting(member.topology.subscribe(), node.config.set_log_filter));
         tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         tokio::spawn(erase_dropped_tenants(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
@@ -241,6 +242,18 @@ fn open_disk(
             .context("cannot open the storage engine")?;
     tracing::info!(node = %identity.node, cluster_id = identity.cluster_id, disk = ?trust, "opened the data directory");
     Ok((log, engine, RestoredState::new(groups, checkpoints)))
+}
+
+async fn follow_log_setting(mut topology: watch::Receiver<Topology>, set_filter: fn(Option<&str>)) {
+    let mut filter = None;
+    while let Ok(changed) =
+        topology.wait_for(|it| it.settings.get_log_filter() != filter.as_deref()).await
+    {
+        filter = changed.settings.get_log_filter().map(String::from);
+        drop(changed);
+        set_filter(filter.as_deref());
+        tracing::info!(?filter, "adopted the cluster's log setting");
+    }
 }
 
 /// Saves the identity and the topology when they change. Both can be learned again from the other

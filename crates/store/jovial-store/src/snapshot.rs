@@ -34,6 +34,7 @@ pub struct SnapshotSender {
     dialer: Arc<Dialer>,
     mailboxes: PlaneMailboxes,
     runtime: Handle,
+    /// Applies unless the cluster has the setting.
     bytes_per_sec: u64,
     next_chunk_at: Mutex<Instant>,
     /// Per peer, so that transfers to a frozen node delay no others.
@@ -111,7 +112,9 @@ impl SnapshotSender {
 
     /// Returns the time at which `byte_count` bytes are paid for.
     fn reserve_bandwidth(&self, byte_count: usize) -> Instant {
-        let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_sec as f64);
+        let setting = self.dialer.topology.borrow().settings.get_snapshot_rate();
+        let bytes_per_sec = setting.unwrap_or(self.bytes_per_sec);
+        let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_sec as f64);
         let mut next_chunk_at = self.next_chunk_at.lock();
         *next_chunk_at = Instant::now().max(*next_chunk_at + cost);
         *next_chunk_at

@@ -14,7 +14,7 @@ use fs_err::tokio::{self as fs, File};
 use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
-use jovial_client::{CollectionKind, Quota, Rows, TableOrigin, Timestamp};
+use jovial_client::{CollectionKind, Quota, Rows, Settings, TableOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -49,6 +49,9 @@ pub(crate) struct Manifest {
     #[serde(default)]
     pub cluster_id: Option<u64>,
     pub tenants: BTreeMap<String, Quota>,
+    /// Empty unless the whole store was selected.
+    #[serde(default)]
+    pub settings: Settings,
     pub collections: Vec<CollectionRecord>,
     pub views: Vec<ViewRecord>,
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
-    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Timestamp, record_stream_losses,
+    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Settings, Timestamp, record_stream_losses,
 };
 use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 use tokio::time::Instant;
@@ -53,6 +53,7 @@ pub async fn create_backup(
 ) -> Result<Backup> {
     let client = lease.client();
     let mut tenants = list_quotas(client, tenant).await?;
+    let settings = read_settings(client, tenant).await?;
     create_directory_durably(directory).await?;
     let is_empty = fs::read_dir(directory).await?.next_entry().await?.is_none();
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
@@ -90,7 +91,8 @@ pub async fn create_backup(
     collections.sort_by(|left, right| left.name.cmp(&right.name));
 
     let timestamp = cut.timestamp;
-    let manifest = Manifest { timestamp, wall_clock, cluster_id, tenants, collections, views };
+    let manifest =
+        Manifest { timestamp, wall_clock, cluster_id, tenants, settings, collections, views };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;
     Ok(backup)
@@ -126,6 +128,14 @@ pub(crate) fn complete_records(
         kept.iter_mut().filter_map(|it| Some((it.name.as_str(), it.origin?, &mut it.metadata)));
     record_stream_losses(tables.collect());
     kept
+}
+
+/// Returns the cluster's settings, which a backup of one `tenant` omits.
+pub(crate) async fn read_settings(
+    client: &Client,
+    tenant: Option<&str>,
+) -> jovial_client::Result<Settings> {
+    if tenant.is_some() { Ok(Settings::default()) } else { client.get_settings().await }
 }
 
 pub(crate) async fn list_quotas(

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
-    Leadership, Lease, LeaseId, Quota, TableOrigin, Timestamp, remove_restored_tables,
+    Leadership, Lease, LeaseId, Quota, Settings, TableOrigin, Timestamp, remove_restored_tables,
     set_restored_tables, split_collection_name, validate_name,
 };
 use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
@@ -84,6 +84,7 @@ impl Backup {
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
+        self.manifest.settings = Settings::default();
         let Manifest { tenants, collections, views, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
@@ -120,6 +121,7 @@ impl Backup {
     /// with another name becomes a source that has its saved output.
     pub fn select_collection(&mut self, name: &str, new_name: &str) -> Result<()> {
         split_collection_name(new_name)?;
+        self.manifest.settings = Settings::default();
         let Manifest { tenants, collections, views, timestamp, .. } = &mut self.manifest;
         collections.retain(|record| record.name == name);
         let record = collections.first_mut().ok_or_else(|| {
@@ -208,6 +210,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         }
         mark_superseded_keys(&leadership, backup, &collections).await?;
         let quotas = restore.select_quotas().await?;
+        restore.restore_settings().await?;
         client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
         ensure!(
@@ -401,6 +404,32 @@ impl<'a> Restore<'a> {
                 self.lease.restore_metadata(collection, version, metadata.clone()).await
             })
             .await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the cluster the saved settings that it lacks, unless it has a tenant's collection.
+    async fn restore_settings(&self) -> Result<()> {
+        let (client, saved) = (self.lease.client(), &self.backup.manifest.settings);
+        if saved.is_empty() {
+            return Ok(());
+        }
+        let is_new = self.visible.keys().all(|name| {
+            name.split_once('/')
+                .is_some_and(|(tenant, _)| tenant == jovial_reconciler::SYSTEM_TENANT)
+        });
+        let settings = client.get_settings().await?;
+        for (key, saved_value) in saved.iter() {
+            match settings.get_value(key) {
+                None if is_new => match client.change_setting(key, Some(saved_value)).await {
+                    Err(error) if matches!(error.kind, ErrorKind::Invalid | ErrorKind::Denied) => {
+                        tracing::warn!(key, saved_value, %error, "cannot restore a setting")
+                    }
+                    result => result?,
+                },
+                Some(value) if value == saved_value => {}
+                value => tracing::warn!(key, value, saved_value, "keeping the present setting"),
+            }
         }
         Ok(())
     }

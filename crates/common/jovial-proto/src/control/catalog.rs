@@ -65,6 +65,8 @@ pub enum CatalogRequest {
     ListSavepoints { prefix: String, after: String, limit: u32 },
     /// Returns `Tenant`.
     DescribeTenant(String),
+    /// Returns `Settings`.
+    GetSettings,
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -129,6 +131,8 @@ pub enum CatalogMutation {
     /// Returns `Collections` with no entries. Drops the tenant's collections, its quota and its part in
     /// every savepoint. Changes nothing if the tenant is already dropped or removed.
     DropTenant(TenantId),
+    /// Returns `Done`. `key` names a [`super::Setting`], and `None` restores its default.
+    ChangeSetting { key: String, value: Option<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +175,7 @@ impl CatalogMutation {
             | Self::RegisterNode(_)
             | Self::DrainNode { .. }
             | Self::FinalizeUpgrade(_)
+            | Self::ChangeSetting { .. }
             | Self::DropSavepoint { .. }
             | Self::DropTenant(_)
             | Self::RemoveNode { .. } => &[],

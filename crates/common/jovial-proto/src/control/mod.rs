@@ -6,6 +6,7 @@
 mod authority;
 mod catalog;
 mod event;
+mod settings;
 mod status;
 mod topology;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use authority::*;
 pub use catalog::*;
 pub use event::*;
+pub use settings::*;
 pub use status::*;
 pub use topology::*;
 
@@ -81,4 +83,5 @@ pub enum ControlResponse {
     ClusterStatus(ClusterStatus),
     Savepoints(Vec<SavepointEntry>),
     Tenant(Box<TenantDetails>),
+    Settings(Settings),
 }

@@ -65,6 +65,8 @@ pub struct Topology {
     /// That of the initialization or of the latest finalized upgrade. See [`Self::get_cluster_version`].
     #[serde(default)]
     pub finalized_version: ClusterVersion,
+    #[serde(default)]
+    pub settings: super::Settings,
 }
 
 impl Topology {

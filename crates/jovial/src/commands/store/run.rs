@@ -77,6 +77,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     settings.extend(toml::Table::try_from(&arguments)?);
     let mut config: StoreConfig = settings.try_into().context("invalid configuration")?;
     config.cluster_id = options.cluster_id.or(config.cluster_id);
+    config.set_log_filter = crate::options::set_log_filter;
     config.validate()?;
     crate::allocator::configure_for_store(*config.get_memory_limit_range().start())?;
     let handle = NodeHandle::default();

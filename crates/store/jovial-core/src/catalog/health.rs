@@ -49,7 +49,9 @@ pub(super) struct GroupObservation {
 
 #[derive(Debug)]
 pub(super) struct ClusterHealth {
+    /// The cluster's setting, or else `default_rebuild_delay`, which is this node's option.
     rebuild_delay: Duration,
+    default_rebuild_delay: Duration,
     pub nodes: BTreeMap<NodeId, NodeObservation>,
     pub groups: BTreeMap<GroupId, GroupObservation>,
     pub timeline_replicas: Vec<NodeId>,
@@ -78,6 +80,7 @@ impl ClusterHealth {
         let (nodes, groups) = Default::default();
         Self {
             rebuild_delay,
+            default_rebuild_delay: rebuild_delay,
             nodes,
             groups,
             timeline_replicas: Vec::new(),
@@ -86,8 +89,10 @@ impl ClusterHealth {
         }
     }
 
-    /// Starts to time the silence of new nodes, and forgets removed ones.
+    /// Starts to time the silence of new nodes, forgets removed ones, and adopts the rebuild delay.
     pub fn update_nodes(&mut self, now: Monotonic, topology: &Topology) {
+        self.rebuild_delay =
+            topology.settings.get_rebuild_delay().unwrap_or(self.default_rebuild_delay);
         self.nodes.retain(|&node, _| topology.get_node(node).is_some());
         for node in &topology.nodes {
             self.nodes

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, split_collection_name,
-    validate_name,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, Setting,
+    split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -561,6 +561,7 @@ fn answer_query(
         CatalogRequest::ListSavepoints { prefix, after, limit } => {
             ControlResponse::Savepoints(state.savepoints.list_page(prefix, after, *limit))
         }
+        CatalogRequest::GetSettings => ControlResponse::Settings(view.topology().settings.clone()),
         CatalogRequest::ListEvents { after, limit } => {
             ControlResponse::Events(state.events.list_events(*after, *limit))
         }
@@ -575,7 +576,9 @@ fn uses_collections(request: &CatalogRequest) -> bool {
     match request {
         CatalogRequest::Mutate { mutation, .. } => count_collections(mutation) > 0,
         CatalogRequest::ResolveIds(ids) => !ids.is_empty(),
-        CatalogRequest::GetClusterStatus | CatalogRequest::ListEvents { .. } => false,
+        CatalogRequest::GetClusterStatus
+        | CatalogRequest::GetSettings
+        | CatalogRequest::ListEvents { .. } => false,
         _ => true,
     }
 }
@@ -689,6 +692,10 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                     "the catalog's leader does not support cluster_version={version}"
                 )))
             }
+            CatalogMutation::ChangeSetting { key, value } => {
+                let setting = Setting::parse_key(key)?;
+                value.as_deref().map_or(Ok(()), |value| setting.validate_value(value))
+            }
             CatalogMutation::DrainNode { .. }
             | CatalogMutation::DropTenant(_)
             | CatalogMutation::FinalizeUpgrade(_)
@@ -728,6 +735,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         CatalogRequest::ListTenants { .. }
         | CatalogRequest::ListHiddenCollections { .. }
         | CatalogRequest::GetClusterStatus
+        | CatalogRequest::GetSettings
         | CatalogRequest::ListEvents { .. } => Ok(()),
     }
 }

@@ -1,4 +1,5 @@
-//! Changes to the set of nodes, after which the balancer moves the replicas, and to their version.
+//! Changes to the set of nodes, after which the balancer moves the replicas, and to their version
+//! and their settings.
 
 use jovial_proto::control::{
     ControlResponse, EventKind, NodeAddress, NodeEntry, NodeState, Topology,
@@ -65,6 +66,19 @@ impl CatalogState {
         }
         let topology = Topology { finalized_version: version, ..topology.clone() };
         create_change(topology, format!("finalized the upgrade: cluster_version={version}"))
+    }
+
+    /// The leader has validated the arguments.
+    pub(super) fn plan_setting(&self, key: &str, value: Option<&str>) -> Change {
+        let mut topology = self.view.topology().clone();
+        let previous = topology.settings.get_value(key);
+        if previous == value {
+            return Change::default();
+        }
+        let [previous, current] = [previous, value].map(|it| it.unwrap_or("its default"));
+        let message = format!("changed the setting {key} from {previous} to {current}");
+        topology.settings.set_value(key, value);
+        create_change(topology, message)
     }
 
     fn plan_node_state(&self, node: NodeId, state: NodeState, action: &str) -> Result<Change> {

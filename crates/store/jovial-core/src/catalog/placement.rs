@@ -49,6 +49,7 @@ pub fn create_initial_topology(bootstrap: &Bootstrap) -> Topology {
         nodes,
         groups: Vec::new(),
         finalized_version: bootstrap.cluster_version,
+        settings: Default::default(),
     };
     add_control_groups(&mut topology, &usable);
     let (hosts, mut cells) = (list_partition_hosts(&topology, &usable), Cells::default());

@@ -429,6 +429,9 @@ impl CatalogState {
             }
             CatalogMutation::RegisterNode(node) => self.plan_registration(node),
             CatalogMutation::FinalizeUpgrade(version) => Ok(self.plan_finalization(*version)),
+            CatalogMutation::ChangeSetting { key, value } => {
+                Ok(self.plan_setting(key, value.as_deref()))
+            }
             CatalogMutation::DrainNode { node, is_draining } => {
                 self.plan_drain(*node, *is_draining)
             }
@@ -503,6 +506,7 @@ impl CatalogState {
             | CatalogMutation::UpdateQuota { .. }
             | CatalogMutation::DrainNode { .. }
             | CatalogMutation::FinalizeUpgrade(_)
+            | CatalogMutation::ChangeSetting { .. }
             | CatalogMutation::AdvanceSavepoint { .. }
             | CatalogMutation::DropSavepoint { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,

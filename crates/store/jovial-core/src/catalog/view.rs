@@ -308,6 +308,7 @@ impl CatalogView {
         (self.topology.cluster_id, self.topology.version) = (changes.cluster_id, changes.version);
         self.topology.finalized_version =
             self.topology.finalized_version.max(changes.finalized_version);
+        self.topology.settings.clone_from(&changes.settings);
         if !changes.nodes.is_empty() {
             self.topology.nodes = changes.nodes.clone();
         }

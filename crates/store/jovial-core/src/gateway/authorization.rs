@@ -348,6 +348,9 @@ fn authorize_catalog(
         CatalogRequest::Mutate { mutation: CatalogMutation::DropTenant(_), .. } => {
             require(*role == Role::Session, principal, || "drop a tenant".into())
         }
+        CatalogRequest::GetSettings => {
+            require(can_read_all(role), principal, || "read the cluster's settings".into())
+        }
         // The catalog accepts only the collections of the tenant in the savepoint's name.
         CatalogRequest::Mutate {
             mutation:

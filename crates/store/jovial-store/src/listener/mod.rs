@@ -166,7 +166,8 @@ async fn complete_handshake(
 
 fn send_node_addresses(connection: Connection, member: &Member) {
     let topology = member.topology.borrow();
-    let _ = connection.split(0).1.send(&Topology { groups: Vec::new(), ..topology.clone() });
+    let (groups, settings) = Default::default();
+    let _ = connection.split(0).1.send(&Topology { groups, settings, ..topology.clone() });
 }
 
 /// A relay's credential opens no client connection, so the request filter never sees its role.

@@ -64,6 +64,7 @@ pub(super) async fn plan_segment(
         let tenants = tenants.filter(|it| own_tenant.is_none_or(|own| own == &*it.name));
         let quotas = tenants.map(|entry| (entry.name.to_string(), entry.quota)).collect();
         planner.state.quotas = Some(Arc::new(quotas));
+        planner.state.settings = crate::backup::read_settings(client, own_tenant).await?;
     }
     let collections = planner.hold_collections().await?;
     // One collection of each partition tells cheaply when the others are likely to be ready.

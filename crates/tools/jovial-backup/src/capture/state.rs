@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use jovial_api::json::text;
-use jovial_client::{CollectionId, CollectionKind, Quota, TableOrigin, Timestamp};
+use jovial_client::{CollectionId, CollectionKind, Quota, Settings, TableOrigin, Timestamp};
 use jovial_reconciler::SYSTEM_TENANT;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ pub(crate) struct State {
     pub uncovered: Vec<Uncovered>,
     /// In a difference, `None` unless they have changed.
     pub quotas: Option<Arc<BTreeMap<String, Quota>>>,
+    /// Complete in a difference too.
+    #[serde(default, skip_serializing_if = "Settings::is_empty")]
+    pub settings: Settings,
     /// In a difference, this and the later maps have only the entries that have changed.
     pub collections: BTreeMap<CollectionId, Arc<CollectionState>>,
     /// The saved updates of a source are those below this.

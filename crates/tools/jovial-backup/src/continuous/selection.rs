@@ -210,6 +210,7 @@ impl<'a> Selection<'a> {
             wall_clock: state.wall_clock - state.upper.duration_since(timestamp),
             cluster_id: Some(state.cluster_id),
             tenants,
+            settings: state.settings.clone(),
             collections,
             views: convert_views(views, &present),
         };

@@ -52,6 +52,9 @@ impl Balancer {
         view: &CatalogView,
         health: &ClusterHealth,
     ) -> Vec<(CollectionId, GroupId)> {
+        if !view.topology().settings.is_balancer_enabled() {
+            return Vec::new();
+        }
         let find_settled = |placement: &GroupPlacement| {
             let group = health.get_current(now, placement.group)?;
             let is_settled = !placement.is_new

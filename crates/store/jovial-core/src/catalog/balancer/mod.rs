@@ -98,7 +98,7 @@ impl Balancer {
             self.balanced_at = now;
             self.balance(now, &mut plan);
         }
-        if is_healthy {
+        if is_healthy && topology.settings.is_balancer_enabled() {
             plan.move_replicas_into_cells();
         }
         let Plan { topology: planned, messages, .. } = plan;
@@ -121,6 +121,9 @@ impl Balancer {
             return plan.messages.push(format!("added {added_count} partitions"));
         }
         plan.relieve_full_nodes();
+        if !plan.topology.settings.is_balancer_enabled() {
+            return;
+        }
         // No node could take more, copies would add load, and the loads are only what got through.
         if plan.health.is_saturated() {
             return;

@@ -76,6 +76,11 @@ impl Cluster {
         self.catalog.state.view.topology()
     }
 
+    fn change_setting(&mut self, key: &str, value: Option<&str>) {
+        let (key, value) = (key.into(), value.map(Into::into));
+        self.catalog.mutate(CatalogMutation::ChangeSetting { key, value }).unwrap();
+    }
+
     fn add_node(&mut self, zone: &str) {
         let address = format!("added:{}", self.catalog.state.last_node);
         let mutation =
@@ -463,6 +468,42 @@ fn spread_a_hot_tenant_only_when_its_load_lasts() {
     assert!(count_hot_partitions(&cluster) >= 2);
     cluster.run_for(35);
     assert!(cluster.compute_imbalance() < HOT_RATIO, "{}", cluster.compute_imbalance());
+}
+
+#[test]
+fn move_nothing_for_balance_while_the_balancer_is_off() {
+    let mut cluster = create_cluster_with_hot_tenant(NARROW_WRITE);
+    cluster.change_setting("balancer", Some("off"));
+    let list_placements = |cluster: &Cluster| {
+        let groups = cluster.topology().partitions().iter();
+        Vec::from_iter(groups.map(|it| (it.replicas.clone(), it.preferred_leader)))
+    };
+    let placements = list_placements(&cluster);
+    (0..3).for_each(|_| cluster.add_node(""));
+    cluster.run_for(60);
+    assert_eq!(count_hot_partitions(&cluster), 1);
+    assert_eq!(list_placements(&cluster)[..placements.len()], placements);
+    cluster.change_setting("balancer", None);
+    cluster.run_for(60);
+    assert!(count_hot_partitions(&cluster) >= 2);
+    assert_ne!(list_placements(&cluster)[..placements.len()], placements);
+}
+
+#[test]
+fn repair_after_the_configured_delay_while_the_balancer_is_off() {
+    let mut cluster = Cluster::new(&[""; 7]);
+    cluster.change_setting("balancer", Some("off"));
+    cluster.change_setting("rebuild-delay", Some("1h"));
+    let has_replicas = |cluster: &Cluster, node| {
+        cluster.topology().groups.iter().any(|it| it.replicas.contains(&node))
+    };
+    cluster.stopped.insert(NodeId(1));
+    cluster.run_for(120);
+    assert!(has_replicas(&cluster, NodeId(1)));
+    cluster.change_setting("rebuild-delay", None);
+    cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(2) }).unwrap();
+    cluster.run_for(60);
+    assert!(!has_replicas(&cluster, NodeId(1)) && !has_replicas(&cluster, NodeId(2)));
 }
 
 #[test]
