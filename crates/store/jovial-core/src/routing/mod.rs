@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use jovial_link::{MAX_SMALL_MESSAGE_BYTES, RunningClock};
 use jovial_proto::control::Topology;
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{ClusterVersion, GroupId, NodeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +114,7 @@ pub(crate) struct Routes {
     grid: Grid,
     /// That of `grid`.
     topology_version: Option<u64>,
+    cluster_version: ClusterVersion,
     /// By destination, for those that are no neighbors.
     intermediate_nodes: FxHashMap<NodeId, NodeId>,
     clock: RunningClock,
@@ -144,6 +145,7 @@ impl Routes {
             links: BTreeMap::new(),
             grid: Grid::default(),
             topology_version: None,
+            cluster_version: ClusterVersion::OLDEST,
             intermediate_nodes: FxHashMap::default(),
             clock: RunningClock::new(PING_INTERVAL, now),
             outgoing: Vec::new(),
@@ -334,7 +336,9 @@ impl Routes {
     /// Returns the link to `node`, and where its messages go when they leave.
     fn get_link(&mut self, node: NodeId) -> (&mut Link, &mut Vec<Output>) {
         let create_link = || Link::new(self.clock.running_time(), node, self.plane, self.seed);
-        (self.links.entry(node).or_insert_with(create_link), &mut self.outgoing)
+        let link = self.links.entry(node).or_insert_with(create_link);
+        link.queue.cluster_version = self.cluster_version;
+        (link, &mut self.outgoing)
     }
 
     fn get_monitor(&mut self, node: NodeId) -> &mut LinkMonitor {
@@ -350,6 +354,7 @@ impl Routes {
         get_leader: impl Fn(GroupId) -> Option<NodeId>,
     ) -> Vec<NodeId> {
         let (now, mut pings, mut timeouts) = (self.clock.advance(now), Vec::new(), Vec::new());
+        self.cluster_version = topology.get_cluster_version();
         self.follow_topology(topology);
         for (node, link) in &mut self.links {
             if link.monitor.check_timeouts(now) {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use jovial_link::{ChunkQueue, CreditWindow, Divisible};
-use jovial_types::NodeId;
+use jovial_types::{ClusterVersion, NodeId};
 
 use super::RoutingMessage;
 use super::chunks::Chunk;
@@ -22,6 +22,7 @@ struct Queued {
     payload: Payload,
     queued_at: Duration,
     is_background: bool,
+    cluster_version: ClusterVersion,
 }
 
 impl Divisible for Queued {
@@ -34,8 +35,8 @@ impl Divisible for Queued {
 
     fn split_chunk(&mut self, max_bytes: usize) -> Self {
         match &mut self.payload {
-            Payload::Whole { plane, message, byte_count, message_id } => {
-                let chunk = Chunk::encode(*message_id, *plane, message, *byte_count);
+            Payload::Whole { plane, message, message_id, .. } => {
+                let chunk = Chunk::encode(*message_id, *plane, message, self.cluster_version);
                 self.payload = Payload::Part(chunk);
                 self.split_chunk(max_bytes)
             }
@@ -60,13 +61,23 @@ pub struct SendQueue {
     last_message_id: u64,
     /// A message has had to wait for credit since this was last cleared.
     pub has_lacked_credit: bool,
+    /// The version in which later messages are split.
+    pub cluster_version: ClusterVersion,
 }
 
 impl SendQueue {
     /// `seed` must differ at every start of the process, so that no chunk joins an earlier message.
     pub fn new(peer: NodeId, plane: PlaneKind, seed: u64) -> Self {
         let (window, queue) = Default::default();
-        Self { peer, plane, window, queue, last_message_id: seed, has_lacked_credit: false }
+        Self {
+            peer,
+            plane,
+            window,
+            queue,
+            last_message_id: seed,
+            has_lacked_credit: false,
+            cluster_version: ClusterVersion::OLDEST,
+        }
     }
 
     /// Returns whether a message is queued or unacknowledged.
@@ -106,7 +117,9 @@ impl SendQueue {
             self.last_message_id = self.last_message_id.wrapping_add(1);
             let message_id = self.last_message_id;
             let payload = Payload::Whole { plane, message, byte_count, message_id };
-            self.queue.push(channel, Queued { payload, queued_at: now, is_background });
+            let cluster_version = self.cluster_version;
+            self.queue
+                .push(channel, Queued { payload, queued_at: now, is_background, cluster_version });
             return self.send_chunks(now, outputs);
         }
         outputs.push(Output::Send { to, plane, message });
