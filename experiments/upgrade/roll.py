@@ -1,20 +1,23 @@
 """Rolls a store with TLS forward, back and forward under `jovial bench`, and finalizes it.
 
-The benchmark runs with each binary at once, so clients of both releases are connected. One node is
-killed on the way. A third run, of the new binary alone, spans the finalization.
+Each of the three phases has its own run of workloads/brief.toml, whose history is checked. The clients
+of the first have the old binary, and the others the new one. The last phase kills a node, and
+finalizes. It prints one line for each phase, and fails if a run does.
 
 Usage: python experiments/upgrade/roll.py OLD_JOVIAL NEW_JOVIAL DIRECTORY [BENCH_ARGUMENT...]
 """
 
 import argparse
+import json
 import signal
 import subprocess
 import time
 from pathlib import Path
 
 WORKLOAD = Path(__file__).parents[2] / "workloads/brief.toml"
-# A node is safe to stop about 11 s after the previous one has started.
-STEP_SECS = 14
+# The benchmark's setup and its warm-up take less.
+START_SECS = 16
+WARMUP_SECS = 10
 
 
 class Cluster:
@@ -39,10 +42,9 @@ class Cluster:
         self.processes.append(process)
         return process
 
-    def run_command(self, binary: str, *arguments: str) -> int:
-        return self.spawn_process(
-            "commands", binary, *arguments, "--timeout=60s"
-        ).wait()
+    def run_command(self, binary: str, *arguments: str) -> None:
+        process = self.spawn_process("commands", binary, *arguments, "--timeout=60s")
+        assert process.wait() == 0, f"a command failed: arguments={arguments}"
 
     def start_node(self, index: int, binary: str) -> None:
         self.nodes[index] = self.spawn_process(
@@ -52,67 +54,74 @@ class Cluster:
             f"--listen={self.addresses[index]}",
             f"--join={','.join(self.addresses)}",
             f"--data-dir={self.directory / f'store-{index}'}",
+            f"--marker-dir={self.directory}",
         )
 
-    def replace_node(self, index: int, binary: str, stop_signal: int) -> None:
+    def initialize(self, binary: str) -> None:
+        authority = f"--ca-dir={self.directory}/ca"
+        commands = [["create-ca"]] + [
+            ["issue", role, f"--role={role}", f"--output-dir={self.directory / role}"]
+            for role in ["store", "operator"]
+        ]
+        for command in commands:
+            subprocess.check_output([binary, "cert", *command, authority])
+        for index in range(len(self.addresses)):
+            self.start_node(index, binary)
+        self.run_command(binary, "init")
+
+    def replace_node(self, index: int, binary: str, stop_signal: int) -> float:
+        """Returns the time of the signal."""
         address = self.addresses[index]
-        assert self.run_command(binary, "node", "safe-to-stop", "--wait", address) == 0
+        self.run_command(binary, "node", "safe-to-stop", "--wait", address)
+        stopped_at = time.time()
         self.nodes[index].send_signal(stop_signal)
         self.nodes[index].wait()
         self.start_node(index, binary)
-        assert self.run_command(binary, "ready", address) == 0
-
-    def start_bench(
-        self, name: str, binary: str, duration_secs: int, arguments: list[str]
-    ) -> subprocess.Popen[bytes]:
-        return self.spawn_process(
-            name,
-            binary,
-            "bench",
-            str(WORKLOAD),
-            f"--set=duration_secs={duration_secs}",
-            f"--work-dir={self.directory}",
-            f"--report={self.directory / name}.json",
-            *arguments,
-        )
+        self.run_command(binary, "ready", address)
+        return stopped_at
 
 
-def roll_cluster(cluster: Cluster, old: str, new: str, arguments: list[str]) -> None:
-    directory, node_count = cluster.directory, len(cluster.addresses)
-    subprocess.run([old, "cert", "create-ca", f"--ca-dir={directory}/ca"], check=True)
-    for role in ["store", "operator"]:
-        options = [
-            f"--role={role}",
-            f"--ca-dir={directory}/ca",
-            f"--output-dir={directory / role}",
-        ]
-        subprocess.run([old, "cert", "issue", role, *options], check=True)
-    for index in range(node_count):
-        cluster.start_node(index, old)
-    assert cluster.run_command(old, "init") == 0
-    duration_secs = 3 * node_count * STEP_SECS + 20
-    benches = [
-        cluster.start_bench(name, binary, duration_secs, arguments)
-        for name, binary in [("old", old), ("new", new)]
+def run_phase(
+    cluster: Cluster, name: str, clients: str, nodes: str, arguments: list[str]
+) -> bool:
+    """Replaces each node with the binary `nodes`. Returns whether the benchmark succeeded."""
+    report_path = cluster.directory / f"{name}.json"
+    measured_from = int(time.time()) + START_SECS
+    bench = cluster.spawn_process(
+        name,
+        clients,
+        "bench",
+        str(WORKLOAD),
+        f"--start-at={measured_from - WARMUP_SECS}",
+        f"--work-dir={cluster.directory}",
+        f"--report={report_path}",
+        *arguments,
+    )
+    time.sleep(measured_from + 2 - time.time())
+    step_times = []
+    for index in range(len(cluster.addresses)):
+        is_killed = (name, index) == ("finalize", 1)
+        stop_signal = signal.SIGKILL if is_killed else signal.SIGTERM
+        step_times.append(cluster.replace_node(index, nodes, stop_signal))
+    if name == "finalize":
+        step_times.append(time.time())
+        cluster.run_command(nodes, "upgrade", "finalize")
+    roll_secs = time.time() - measured_from
+    is_successful = bench.wait() == 0
+    report = json.loads(report_path.read_text())
+    assert roll_secs < len(report["timeline"]), "the load ended before the roll"
+    fields = [
+        "operations_checked",
+        "violations",
+        "failed_operations",
+        "false_expirations",
+        "table_writes_per_sec",
+        "commit_ms",
     ]
-    time.sleep(25)
-    for step, binary in enumerate([new, old, new]):
-        for index in range(node_count):
-            is_killed = (step, index) == (2, 1)
-            cluster.replace_node(
-                index, binary, signal.SIGKILL if is_killed else signal.SIGTERM
-            )
-    assert all(bench.poll() is None for bench in benches), (
-        "the load ended before the roll"
-    )
-    assert cluster.run_command(new, "upgrade", "finalize") != 0, (
-        "old clients were ignored"
-    )
-    statuses = [bench.wait() for bench in benches]
-    bench = cluster.start_bench("finalization", new, 40, arguments)
-    time.sleep(35)
-    assert cluster.run_command(new, "upgrade", "finalize") == 0
-    assert [*statuses, bench.wait()] == [0, 0, 0], "a benchmark failed"
+    summary = {"phase": name, **{field: report[field] for field in fields}}
+    summary["step_secs"] = [round(at - measured_from, 1) for at in step_times]
+    print(json.dumps(summary), flush=True)
+    return is_successful
 
 
 def main() -> None:
@@ -122,14 +131,22 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--port", type=int, default=7600)
     parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--phases", default="forward,back,finalize")
     options, arguments = parser.parse_known_args()
+    old, new = options.old, options.new
+    binaries = {"forward": (old, new), "back": (new, old), "finalize": (new, new)}
     options.directory.mkdir()
     cluster = Cluster(options.directory, options.port, options.nodes)
     try:
-        roll_cluster(cluster, options.old, options.new, arguments)
+        cluster.initialize(old)
+        results = [
+            run_phase(cluster, name, *binaries[name], arguments)
+            for name in options.phases.split(",")
+        ]
     finally:
         for process in cluster.processes:
-            process.kill()
+            process.terminate() if "bench" in process.args else process.kill()
+    assert all(results), "a benchmark failed"
 
 
 if __name__ == "__main__":

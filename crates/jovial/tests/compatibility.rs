@@ -5,13 +5,14 @@
 
 mod common;
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use common::{EXECUTABLE, Finished, Running, create_command, run_command, wait_for, wait_until};
+use common::{
+    EXECUTABLE, Finished, Running, call_session, create_command, run_command, wait_until,
+};
 use jovial_cluster::ReservedPort;
+use jovial_types::ClusterVersion;
 use serde_json::{Value, json};
 
 /// A node keeps its advertised address for life, so the tests map this one to a free port.
@@ -94,15 +95,7 @@ impl Node {
     }
 
     fn call_session(&self, call: &str, request: &Value) -> Value {
-        let address = self.session_port.get_address();
-        let mut socket = wait_for("the session", || TcpStream::connect(&address).ok());
-        let (body, mut response) = (request.to_string(), String::new());
-        let head = format!("POST /v1/{call} HTTP/1.0\r\nContent-Length: {}", body.len());
-        write!(socket, "{head}\r\nHost: {address}\r\n\r\n{body}").unwrap();
-        socket.read_to_string(&mut response).unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        assert!(head.contains(" 200 "), "{response}");
-        serde_json::from_str(body).unwrap()
+        call_session(&self.session_port.get_address(), call, request)
     }
 
     /// Writes a row with `key` to each of `tables`, in one transaction.
@@ -306,7 +299,7 @@ fn check_archive(archive: &Path) {
     // The archives of 0.1.0 and 0.2.0 have no such tenants.
     let features = expected["features"].as_object().cloned().unwrap_or_default();
     features.iter().for_each(|(tenant, expected)| check_holds(&node, tenant, expected));
-    let _services = node.start_services();
+    let services = node.start_services();
 
     assert_eq!(node.read_keys(&["acme/orders"]), ["flushed", "logged"]);
     let identity = std::fs::read_to_string(directory.path().join("node/identity")).unwrap();
@@ -341,6 +334,25 @@ fn check_archive(archive: &Path) {
     for (tenant, expected) in &features {
         check_features(&node, tenant, expected, backup.to_str().unwrap());
     }
+
+    let change_setting = || node.run_with_input(&["config", "set", "balancer", "off"], "");
+    let message = change_setting().expect_error("invalid");
+    assert!(message.contains("jovial upgrade finalize"), "{message}");
+    // A process of the previous version is an obstacle until its archived lease expires.
+    if archive.file_name().unwrap().to_str().unwrap() >= "0.6.0" {
+        wait_until("no obstacle", || node.run(&["upgrade", "status"])["obstacles"] == json!([]));
+    }
+    assert_eq!(node.run(&["upgrade", "finalize"])["cluster_version"], ClusterVersion::LATEST.0);
+    change_setting().expect_success();
+    node.commit_row("finalized", 1);
+    drop((services, node));
+    let node = Node::start(EXECUTABLE, directory.path());
+    assert_eq!(
+        node.read_keys(&["acme/orders", "--to", "g"]),
+        ["conditional", "finalized", "flushed"]
+    );
+    assert_eq!(node.run(&["checksum", "acme/large"])["checksum"], expected["checksum"]);
+    assert_eq!(node.run(&["config", "get", "balancer"])["value"], "off");
 }
 
 #[test]

@@ -75,7 +75,7 @@ fn convert_frame<T: Serialize + ?Sized>(frame: &T, downgrade: &Converter) -> io:
     let payload = postcard::to_stdvec(frame).expect("frames are serializable");
     downgrade.convert(&payload).map_err(|error| {
         tracing::warn!(%error, "cannot send a frame to a process of an earlier release");
-        let message = format!("the other process runs an earlier release: {error}");
+        let message = format!("the other process runs an earlier release, so upgrade it and run `jovial upgrade finalize`: {error}");
         io::Error::new(io::ErrorKind::Unsupported, message)
     })
 }

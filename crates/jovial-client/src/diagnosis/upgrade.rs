@@ -41,18 +41,29 @@ pub struct ProcessReport {
 
 impl ProcessReport {
     fn new(process: String, version: Option<ProcessVersion>) -> Self {
+        // The leases of those releases record no version.
+        let name_release = |it: String| if it.is_empty() { "0.5.0 or earlier".into() } else { it };
         let (version, max_cluster_version) =
-            version.map(|it| (it.release, it.max_cluster_version)).unzip();
+            version.map(|it| (name_release(it.release), it.max_cluster_version)).unzip();
         Self { process, version, max_cluster_version }
     }
 
-    fn find_obstacle(&self, target_version: ClusterVersion) -> Option<String> {
+    /// A process below `cluster_version` is none: its lease remains, but it can no longer connect.
+    fn find_obstacle(
+        &self,
+        cluster_version: ClusterVersion,
+        target_version: ClusterVersion,
+    ) -> Option<String> {
         let Self { process, version, max_cluster_version } = self;
         match version.as_ref().zip(*max_cluster_version) {
             None => Some(format!("{process} does not answer, so start it or remove it")),
-            Some((release, supported)) => (supported < target_version).then(|| {
-                format!("{process} runs release {release}, whose max_cluster_version={supported}")
-            }),
+            Some((release, supported)) => {
+                (cluster_version..target_version).contains(&supported).then(|| {
+                    format!(
+                        "{process} runs release {release}, whose max_cluster_version={supported}"
+                    )
+                })
+            }
         }
     }
 }
@@ -100,7 +111,10 @@ impl Client {
             }
         }
         let obstacles = match target_version > cluster_version {
-            true => processes.iter().filter_map(|it| it.find_obstacle(target_version)).collect(),
+            true => processes
+                .iter()
+                .filter_map(|it| it.find_obstacle(cluster_version, target_version))
+                .collect(),
             false => Vec::new(),
         };
         Ok(UpgradeReport { cluster_version, target_version, processes, obstacles })

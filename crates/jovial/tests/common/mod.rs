@@ -278,3 +278,16 @@ pub fn wait_for<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) 
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     wait_for(description, || condition().then_some(()));
 }
+
+/// Posts `request` to the session at `address`, once it listens. Returns the successful response.
+pub fn call_session(address: &str, call: &str, request: &Value) -> Value {
+    use std::io::Read;
+    let mut socket = wait_for("the session", || std::net::TcpStream::connect(address).ok());
+    let (body, mut response) = (request.to_string(), String::new());
+    let head = format!("POST /v1/{call} HTTP/1.0\r\nContent-Length: {}", body.len());
+    write!(socket, "{head}\r\nHost: {address}\r\n\r\n{body}").unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    assert!(head.contains(" 200 "), "{response}");
+    serde_json::from_str(body).unwrap()
+}

@@ -1,6 +1,7 @@
 //! A rolling upgrade from the binary in `JOVIAL_PREVIOUS_EXECUTABLE` to this one, under load.
 //!
-//! Without that variable both are the same binary, and only the restarts are tested.
+//! `.ci/build-previous` builds that binary. If the variable is missing or empty, both are the same
+//! binary, and only the restarts are tested.
 
 use std::process::Command;
 use std::time::Instant;
@@ -10,17 +11,22 @@ use jovial_net::Role;
 use jovial_types::ClusterVersion;
 use serde_json::{Value, json};
 
-use crate::common::{EXECUTABLE, Finished, Running, TIMEOUT, TestCluster, run_command};
+use crate::common::{
+    EXECUTABLE, Finished, Running, TIMEOUT, TestCluster, call_session, run_command,
+};
 use crate::load::Load;
 use crate::store::*;
 
 const NODE_COUNT: usize = 3;
+/// A row of this size crosses the links between nodes in chunks.
+const LARGE_VALUE_BYTES: usize = 256 << 10;
 
 struct Upgrade {
     store: Store,
     load: Load,
     previous_executable: String,
     relay_address: String,
+    session_address: String,
     /// The rows that the view must have.
     row_count: usize,
 }
@@ -28,8 +34,8 @@ struct Upgrade {
 impl Upgrade {
     /// Starts nodes, a relay, a session, a controller and a worker with the previous binary.
     async fn start() -> Self {
-        let previous_executable =
-            std::env::var("JOVIAL_PREVIOUS_EXECUTABLE").unwrap_or(EXECUTABLE.into());
+        let variable = std::env::var("JOVIAL_PREVIOUS_EXECUTABLE").ok();
+        let previous_executable = variable.filter(|it| !it.is_empty()).unwrap_or(EXECUTABLE.into());
         let mut cluster = TestCluster::start_with(NODE_COUNT, |options| {
             options.executable = (&previous_executable).into();
             // The least memory makes checkpoints, and so snapshots, frequent.
@@ -46,7 +52,7 @@ impl Upgrade {
             let (name, arguments) = (arguments[0], arguments.iter().map(|it| it.to_string()));
             cluster.spawn_service(name, &Role::Operator, None, arguments.collect()).unwrap();
         }
-        cluster.run(&["collection", "create", "acme/table", "acme/moved"]);
+        cluster.run(&["collection", "create", "acme/table", "acme/moved", "acme/large"]);
         cluster.run(&[
             "view",
             "create",
@@ -61,6 +67,7 @@ impl Upgrade {
             store,
             previous_executable,
             relay_address,
+            session_address,
             row_count: 0,
         }
     }
@@ -92,7 +99,30 @@ impl Upgrade {
                 assert_eq!(snapshot["rows"].as_array().unwrap().len(), self.row_count, "{name}");
             }
         }
+        self.check_session();
         self.load.wait_for_progress().await;
+    }
+
+    /// Replaces a large row through the session, and reads it back.
+    fn check_session(&self) {
+        let value = format!("{}{}", self.row_count, "x".repeat(LARGE_VALUE_BYTES));
+        let write = json!({"table": "acme/large", "key": "k", "value": value, "op": "upsert"});
+        call_session(&self.session_address, "commit", &json!({"writes": [write]}));
+        let snapshot = self.run_command(EXECUTABLE, &["read", "acme/large"]).expect_success();
+        assert!(snapshot[0]["rows"][0]["value"] == value, "the large row is outdated");
+    }
+
+    fn change_setting(&self) -> Finished {
+        self.run_command(EXECUTABLE, &["config", "set", "rebuild-delay", "1h"])
+    }
+
+    /// Requires that a feature of the latest version is refused, and that a backup works without it.
+    fn check_gated_feature(&self) {
+        let message = self.change_setting().expect_error("invalid");
+        assert!(message.contains("jovial upgrade finalize"), "{message}");
+        let directory = tempfile::tempdir().unwrap();
+        self.run_command(EXECUTABLE, &["backup", directory.path().to_str().unwrap()])
+            .expect_success();
     }
 
     async fn check_both_clients(&mut self) {
@@ -151,10 +181,14 @@ async fn roll_forward_and_back_and_finalize() {
     let previous = upgrade.previous_executable.clone();
     let initial_version = upgrade.get_status()["cluster_version"].take();
     let is_new_version = initial_version != ClusterVersion::LATEST.0;
+    assert_eq!(is_new_version, previous != EXECUTABLE, "cluster_version={initial_version}");
 
     for index in 0..NODE_COUNT {
         upgrade.replace_node(index, EXECUTABLE, Signal::SIGTERM).await;
         upgrade.move_collection();
+        if is_new_version {
+            upgrade.check_gated_feature();
+        }
     }
     if is_new_version {
         upgrade.expect_refusal(&format!("pid {} ", upgrade.store.cluster.services[0].pid()));
@@ -187,6 +221,7 @@ async fn roll_forward_and_back_and_finalize() {
     }
     assert_eq!(upgrade.get_status()["cluster_version"], initial_version);
     upgrade.store.cluster.run(&["upgrade", "finalize"]);
+    upgrade.change_setting().expect_success();
 
     let status = upgrade.get_status();
     assert_eq!(status["cluster_version"], ClusterVersion::LATEST.0);
