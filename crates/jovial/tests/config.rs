@@ -56,7 +56,8 @@ fn keep_valid_settings_through_failures_and_a_forced_recovery() {
 #[test]
 fn override_the_options_of_running_and_restarted_nodes() {
     let mut cluster = TestCluster::start_with(4, |options| {
-        options.store_arguments = ["--rebuild-delay=1h", "--log=error"].map(Into::into).into();
+        options.store_arguments =
+            ["--rebuild-delay=1h", "--snapshot-rate=1", "--log=error"].map(Into::into).into();
     });
     let count_adoptions = |cluster: &TestCluster, index| {
         read_log(cluster, index).matches("adopted the cluster's log setting").count()
@@ -67,6 +68,7 @@ fn override_the_options_of_running_and_restarted_nodes() {
     wait_until("the filter after a restart", || count_adoptions(&cluster, 1) == 2);
     cluster.wait_until_ready().unwrap();
 
+    cluster.run(&["config", "set", "snapshot-rate", "64MiB", "--timeout=60s"]);
     cluster.nodes[0].kill();
     cluster.run(&["config", "set", "rebuild-delay", "5s", "--timeout=60s"]);
     wait_until("the replicas to be rebuilt", || {
@@ -95,4 +97,23 @@ fn restore_settings_only_with_the_whole_store_into_a_new_cluster() {
     let destination = TestCluster::start(1);
     destination.run(&["restore", backup, "--tenant", "acme"]);
     assert_eq!(list_settings(&destination), json!({}));
+}
+
+#[test]
+fn restore_the_latest_settings_from_a_continuous_backup() {
+    let (origin, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    origin.run(&["collection", "create", "acme/orders"]);
+    origin.run(&["config", "set", "balancer", "off"]);
+    let backup = origin.spawn(&["backup", location, "--continuous"]);
+    backup.read_line();
+    origin.run(&["config", "unset", "balancer"]);
+    origin.run(&["config", "set", "rebuild-delay", "1h"]);
+    let timestamp = origin.commit_row("acme/orders", "a", "1");
+    while backup.read_line()["upper"].as_u64().unwrap() <= timestamp {}
+    drop(backup);
+
+    let destination = TestCluster::start(1);
+    destination.run(&["restore", location]);
+    assert_eq!(list_settings(&destination), json!({"rebuild-delay": "1h"}));
 }
