@@ -31,15 +31,15 @@ ids. Converting to one fixed version would cost every commit for ever.
 
 ## The trial
 
-`experiments/upgrade/add_version.py` makes a sample version 6: other tags in requests, responses, peer messages and all three kinds of entries, a field in each
+A script, since deleted, made a sample version 6: other tags in requests, responses, peer messages and all three kinds of entries, a field in each
 transaction, a field of the partition's state under new rules, and a discardable hint.
 
 With one binary, the `upgrades` test passed although the catalog's view dropped the finalized version, since it copies a topology field by field.
 Only the run with two binaries showed it. The `compatibility` test found that `identity`, which is JSON, needs a default for each new field.
 
-`experiments/upgrade/roll.py` rolled 3 nodes with TLS forward, back and forward, with one SIGKILL, under one `jovial bench` of each binary, and then
+An earlier `experiments/upgrade/roll.py` rolled 3 nodes with TLS forward, back and forward, with one SIGKILL, under one `jovial bench` of each binary, and then
 finalized under a third. Each had `brief.toml` scaled down to 300 table writes a second, 400 collections and 7 client processes. The binaries were unoptimized
-development builds, on 4 cores of a machine with a load average near 100, so the latencies say little. The full workload has not been run.
+development builds, on 4 cores of a machine with a load average near 100, so the latencies say little.
 
 | Run | Clients | Operations checked | Violations, failed calls, false expirations | Commit p99 / maximum (ms) |
 |---|---|---|---|---|
@@ -50,3 +50,22 @@ development builds, on 4 cores of a machine with a load average near 100, so the
 | | New, across the finalization | 26,415 | 0 | 11 / 21 |
 
 The maximum of 325 ms misses the target of 300 ms. Its cause was not examined.
+
+## Version 6
+
+Version 5 is frozen at commit 1c67bbd4, and CI rolls from that binary. It builds it without optimization beside the main build. A committed binary
+would be large and tied to one platform, and a switch that makes one binary speak version 5 would test neither the old decoder nor the old rules.
+
+**Chunks were not converted.** A message above a link's credit is encoded by the plane and sent as chunks of opaque bytes. The connection converted
+the chunk's fields, and not those bytes, so a large message whose type had changed was dropped as malformed, or could have decoded as another value.
+The trial missed it, because it sent nothing large. The plane is without I/O and does not know a connection's version, and converting in the connection
+would need a second reassembly there. So the plane encodes the message in the cluster version, which every node has, and the chunk names it. Before the
+finalization, such a message therefore loses its discardable hints even between two new nodes.
+
+**A cluster from 0.5.0 stops at version 5.** Raising it to 6 at the start would need the agreement of all nodes, which is what `upgrade finalize` is.
+The leases that 0.5.0 left have no version, and would have blocked that command until they expired, although their owners cannot connect. They no longer count.
+
+**The full workload** met its target at the first attempt, so nothing was tuned: see the figures in `docs/upgrading.md`. The longest commits of the three
+runs were 151, 115 and 166 ms forward, 141, 155 and 125 ms back, and 211, 141 and 108 ms with the kill and the finalization. One run of the last phase with the
+version 5 binary on both sides, on 12 cores and a memory file system, had 187 ms, so the restarts and not the conversions seem to set the maximum.
+The 325 ms above did not recur. Each phase has its own benchmark, because two at once would double the workload.
