@@ -3,36 +3,41 @@
 
 Run `prepare.sh`, copy its directory to every machine, and start this script from it on all of
 them at once, with the same arguments but for --index. The first --store-count hosts run a store node each,
-and the others the clients. Each machine prints its own load, and the last also the benchmark's figures.
+and the others the clients. The last one writes a directory for each run, which `summarize.py` prints.
 
 A variant is one argument: the name of a binary in the directory, and then any of `NAME=value` for the
 environment, `workload.key=value` for `jovial bench --set`, and `--option=value` for `jovial store`.
+The binary `skeleton` is the message skeleton, and takes only options.
 
     measure.py --index 0 --hosts a,b,c,d,e,f --data-dir /data --output-dir out --repeat 3 old new
 """
 
 import argparse
 import collections
+import concurrent.futures
 import contextlib
 import json
-import math
 import os
 import socket
 import subprocess
+import tarfile
 import tempfile
 import time
 from pathlib import Path
 
-from machine_load import RoundTripProbe, describe_load, sample_counters
+from machine_load import (
+    RoundTripProbe,
+    WallClock,
+    fold_profile,
+    sample_counters,
+    start_profile,
+)
+from summarize import describe_report
 
 DIRECTORY = Path(__file__).resolve().parent
-STORE_PORT, HTTP_PORT, MERGE_PORT, BARRIER_PORT, PROBE_PORT = (
-    7400,
-    7401,
-    7500,
-    7501,
-    7502,
-)
+STORE_PORT, HTTP_PORT, TRANSFER_PORT, BARRIER_PORT, PROBE_PORT = range(2400, 2405)
+# The skeleton's set-up, and the periods of its load.
+SKELETON_SETUP_SECS, SKELETON_BOUNDARY_SECS = 14, (3, 17, 27)
 
 Variant = collections.namedtuple("Variant", "binary environment settings store_options")
 
@@ -79,143 +84,239 @@ class Run(contextlib.ExitStack):
     def __init__(self, options, variant, number):
         super().__init__()
         self.options, self.variant = options, variant
-        self.report_path = options.output_dir / f"{number}.json"
-        self.log = self.enter_context((options.output_dir / f"{number}.log").open("w"))
-        self.work_directory = Path(
-            self.enter_context(tempfile.TemporaryDirectory(dir=options.data_dir))
-        )
-        self.marker_directory = self.enter_context(
-            tempfile.TemporaryDirectory(dir="/dev/shm")
-        )
+        self.output_directory = options.output_dir / str(number)
+        self.data_directory = self.create_directory(options.data_dir)
+        self.work_directory = self.create_directory(None)
+        # Its contents go to the last host.
+        self.sent_directory = self.work_directory / "sent"
+        self.sent_directory.mkdir()
+        self.log_path = self.sent_directory / f"machine-{options.index}.log"
+        self.log = self.enter_context(self.log_path.open("w"))
         self.addresses = [
             f"{host}:{STORE_PORT}" for host in options.hosts[: options.store_count]
         ]
+        self.part_index = options.index - options.store_count
+        self.part_count = len(options.hosts) - options.store_count
 
-    def start_process(self, role, *arguments):
-        command = [self.variant.binary, *arguments, f"--tls-dir={DIRECTORY}/tls/{role}"]
-        command.append("--store=" + ",".join(self.addresses))
+    def create_directory(self, parent):
+        return Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent)))
+
+    def start_process(self, *arguments, output=None):
         process = subprocess.Popen(
-            command, env=self.variant.environment, stdout=self.log, stderr=self.log
+            [self.variant.binary, *arguments],
+            env=self.variant.environment,
+            stdout=output or self.log,
+            stderr=self.log,
         )
         self.callback(process.wait)
-        self.callback(process.kill if arguments[0] == "store" else process.terminate)
+        self.callback(process.terminate if arguments[0] == "bench" else process.kill)
         return process
 
+    def start_command(self, role, *arguments, output=None):
+        store = "--store=" + ",".join(self.addresses)
+        tls = f"--tls-dir={DIRECTORY}/tls/{role}"
+        return self.start_process(*arguments, tls, store, output=output)
+
     def start_store(self):
-        return self.start_process(
+        is_traced = "trace_hops=true" in self.variant.settings
+        return self.start_command(
             "store", "store", f"--listen=0.0.0.0:{STORE_PORT}", f"--http=127.0.0.1:{HTTP_PORT}",
             f"--advertise={self.addresses[self.options.index]}", "--join=" + ",".join(self.addresses),
-            f"--data-dir={self.work_directory}/store", f"--marker-dir={self.marker_directory}",
+            f"--data-dir={self.data_directory}/store", f"--marker-dir={self.create_directory('/dev/shm')}",
             f"--zone=zone-{self.options.index % self.options.zone_count}", *self.variant.store_options,
+            "--log=info,hop=trace" if is_traced else "--log=info",
         )  # fmt: skip
 
     def start_clients(self, start_time):
         options = self.options
         settings = [f"warmup_secs={options.warmup_secs}"]
         settings += [f"duration_secs={options.duration_secs}", *self.variant.settings]
-        part = f"{options.index - options.store_count + 1}/{len(options.hosts) - options.store_count}"
-        return self.start_process(
-            "operator", "bench", options.workload, *(f"--set={setting}" for setting in settings),
-            f"--part={part}", f"--start-at={start_time}", f"--relay-tls-dir={DIRECTORY}/tls/relay",
-            f"--output-dir={self.work_directory}/part", f"--send-to={options.hosts[-1]}:{MERGE_PORT}",
+        return self.start_command(
+            "operator", "bench", DIRECTORY / options.workload, *(f"--set={it}" for it in settings),
+            f"--part={self.part_index + 1}/{self.part_count}", f"--start-at={start_time}",
+            f"--relay-tls-dir={DIRECTORY}/tls/relay", f"--output-dir={self.sent_directory}/part-{self.part_index + 1}",
         )  # fmt: skip
 
-    def start_collector(self):
+    def start_skeleton(self, start_time):
+        arguments = ["--nodes=" + ",".join(self.addresses), f"--start-at={start_time}"]
+        arguments += ["--gateway", "--mirror", "--follower-reads"]
+        arguments += self.variant.store_options
+        if self.part_index >= 0:
+            part = f"--index={self.part_index}", f"--part-count={self.part_count}"
+            return self.start_process("clients", *part, *arguments)
+        log_file = f"--log-file={self.data_directory}/log"
         return self.start_process(
-            "store",
-            "bench",
-            "merge",
-            f"--listen=0.0.0.0:{MERGE_PORT}",
-            f"--report={self.report_path}",
+            "node", f"--index={self.options.index}", log_file, *arguments
         )
 
+    def query_store(self, suffix):
+        for name, *arguments in ["status"], ["top", "--limit=10"]:
+            with (self.sent_directory / f"{name}-{suffix}.json").open("w") as output:
+                self.start_command(
+                    "operator", name, *arguments, "--json", output=output
+                )
 
-def describe_report(report):
-    def describe_latency(name):
-        values = (report[f"{name}_ms"][key] for key in ("p50", "p99", "p999"))
-        return f"{name}=" + "/".join(
-            "inf" if value is None else f"{value:.1f}" for value in values
+    def measure_periods(self, boundary_times, store_pid, probe):
+        """Returns this machine's load between each two of the Unix times `boundary_times`."""
+        time.sleep(max(0, boundary_times[0] - 2 - time.time()))
+        profile_path = self.work_directory / "perf.data"
+        is_profiled = self.options.profile and self.variant.binary.name != "skeleton"
+        profile = start_profile(DIRECTORY, profile_path) if is_profiled else None
+        time.sleep(max(0, boundary_times[0] - time.time()))
+        tls_directory, periods = DIRECTORY / "tls/operator", []
+        first = sample_counters(store_pid, HTTP_PORT, tls_directory)
+        for end_time in boundary_times[1:]:
+            round_trips = probe.measure_round_trips(end_time - time.time())
+            last = sample_counters(store_pid, HTTP_PORT, tls_directory)
+            deltas = {key: value - first[key] for key, value in last.items()}
+            periods.append(deltas | round_trips | {"start_time": first["secs"]})
+            first = last
+            if self.part_index == self.part_count - 1 and self.options.profile:
+                self.query_store(len(periods))
+        if profile:
+            profile.terminate()
+            profile.wait()
+        return periods
+
+    def receive_directory(self, connection):
+        with (
+            connection,
+            tarfile.open(fileobj=connection.makefile("rb"), mode="r|") as archive,
+        ):
+            archive.extractall(self.sent_directory, filter="data")
+
+    def gather_files(self, barrier):
+        """Copies each machine's `sent_directory` into that of the last host."""
+        if not barrier.is_listener:
+            barrier.wait_for_all()
+            with (
+                socket.create_connection(
+                    (self.options.hosts[-1], TRANSFER_PORT)
+                ) as connection,
+                connection.makefile("wb") as stream,
+                tarfile.open(fileobj=stream, mode="w|", bufsize=1 << 18) as archive,
+            ):
+                for path in self.sent_directory.iterdir():
+                    archive.add(path, path.name)
+            return
+        with (
+            socket.create_server(("", TRANSFER_PORT), backlog=1024) as listener,
+            concurrent.futures.ThreadPoolExecutor(4) as pool,
+        ):
+            barrier.wait_for_all()
+            connections = (listener.accept()[0] for _ in self.options.hosts[1:])
+            list(pool.map(self.receive_directory, connections))
+
+    def merge_parts(self):
+        """Writes the report, and the other files without the histories and the trace events."""
+        self.output_directory.mkdir(parents=True, exist_ok=True)
+        copy = "for f in *.*; do grep -av ' TRACE hop:' $f | head -c 4000000 >$0/$f; done; cp *.gz $0"
+        subprocess.run(
+            ["sh", "-c", copy, self.output_directory],
+            cwd=self.sent_directory,
+            stderr=subprocess.DEVNULL,
+            check=False,
         )
+        parts = sorted(self.sent_directory.glob("part-*"))
+        if not parts:
+            return ""
+        for index in range(self.options.store_count):
+            # The store's clocks are those of the last host, whose part this is.
+            log = (
+                self.sent_directory
+                / f"part-{self.part_count}/logs/store-{index + 1}.log"
+            )
+            (self.sent_directory / f"machine-{index}.log").rename(log)
+        path = self.output_directory / "report.json"
+        with (self.output_directory / "report.txt").open("w") as output:
+            self.start_process(
+                "bench", "merge", *parts, f"--report={path}", output=output
+            ).wait()
+        if not path.exists():
+            return "the benchmark failed:\n" + self.log_path.read_text()[-2000:]
+        return describe_report(json.loads(path.read_text()))
 
-    names = ("commit_to_visible", "commit", "read", "append", "append_with_rows")
-    latencies = (describe_latency(name) for name in names if report.get(f"{name}_ms"))
-    keys = (
-        "table_writes_per_sec",
-        "failed_operations",
-        "false_expirations",
-        "violations",
-    )
-    seconds = (
-        f"{entry['table_writes_per_sec'] // 1000}k:{entry['p99_ms'] or math.inf:.0f}"
-        for entry in report["timeline"]
-    )
-    return " ".join(
-        [*latencies, *(f"{key}={report[key]:.0f}" for key in keys), "\n   ", *seconds]
-    )
 
-
-def measure_variant(run, barrier, probe):
-    """Returns the line that this machine prints."""
-    options = run.options
-    store = run.start_store() if options.index < options.store_count else None
-    time.sleep(0.3)
+def measure_variant(run, barrier, probe, clock):
+    """Returns what the last host prints."""
+    options, store, load = run.options, None, None
+    clock.adjust_to_reference()
+    if run.variant.binary.name == "skeleton":
+        start_time = barrier.wait_for_all() + SKELETON_SETUP_SECS
+        load = run.start_skeleton(start_time)
+        boundary_times = [start_time + secs for secs in SKELETON_BOUNDARY_SECS]
+    else:
+        store = run.start_store() if run.part_index < 0 else None
+        time.sleep(0.3)
+        barrier.wait_for_all()
+        if barrier.is_listener:
+            run.start_command("operator", "init").wait()
+        start_time = barrier.wait_for_all() + options.setup_secs
+        load = None if store else run.start_clients(start_time)
+        boundary_secs = [0, *options.period_secs, options.duration_secs]
+        boundary_times = [start_time + options.warmup_secs + it for it in boundary_secs]
+    periods = run.measure_periods(boundary_times, store and store.pid, probe)
+    if load:
+        load.wait()
     barrier.wait_for_all()
-    processes = []
-    if barrier.is_listener:
-        run.start_process("operator", "init").wait()
-        run.report_path.unlink(missing_ok=True)
-        processes.append(run.start_collector())
-    start_time = barrier.wait_for_all() + options.setup_secs
-    if not store:
-        processes.append(run.start_clients(start_time))
-    time.sleep(start_time + options.warmup_secs - time.time())
-    first = sample_counters(store and store.pid, HTTP_PORT, DIRECTORY / "tls/operator")
-    round_trips = probe.measure_round_trips(options.duration_secs)
-    last = sample_counters(store and store.pid, HTTP_PORT, DIRECTORY / "tls/operator")
-    line = f"{round_trips} {describe_load(first, last)}"
-    if any(process.wait() for process in reversed(processes)):
-        raise RuntimeError(
-            "the benchmark failed:\n" + Path(run.log.name).read_text()[-2000:]
-        )
-    barrier.wait_for_all()
-    if barrier.is_listener:
-        line += "\n    " + describe_report(json.loads(run.report_path.read_text()))
-    return line
+    if store:
+        store.kill()
+    machine = {"is_store": run.part_index < 0, "periods": periods}
+    machine["clock_offset_ms"] = 1000 * clock.measure_offset()
+    prefix = run.sent_directory / f"machine-{options.index}"
+    prefix.with_suffix(".json").write_text(json.dumps(machine))
+    if (profile_path := run.work_directory / "perf.data").exists():
+        fold_profile(DIRECTORY, profile_path, periods, prefix.with_suffix(".gz"))
+    run.gather_files(barrier)
+    return run.merge_parts() if barrier.is_listener else ""
 
 
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument(
-        "--index", type=int, required=True, help="of this machine in --hosts"
+    add_argument = parser.add_argument
+    add_argument("--index", type=int, required=True, help="of this machine in --hosts")
+    add_argument("--hosts", type=lambda text: text.split(","), required=True)
+    add_argument("--store-count", type=int, default=3)
+    add_argument("--zone-count", type=int, default=1)
+    add_argument("--data-dir", type=Path, required=True)
+    add_argument("--output-dir", type=Path, required=True)
+    add_argument("--workload", default="brief.toml")
+    add_argument("--setup-secs", type=int, default=8)
+    add_argument("--warmup-secs", type=int, default=10)
+    add_argument("--duration-secs", type=int, default=60)
+    add_argument(
+        "--period-secs",
+        type=lambda text: [int(word) for word in text.split(",")],
+        default=[],
+        help="the seconds of the run at which the machines' figures start a new period",
     )
-    parser.add_argument("--hosts", type=lambda text: text.split(","), required=True)
-    parser.add_argument("--store-count", type=int, default=3)
-    parser.add_argument("--zone-count", type=int, default=1)
-    parser.add_argument("--data-dir", type=Path, required=True)
-    parser.add_argument(
-        "--output-dir", type=Path, required=True, help="for each run's log and report"
+    add_argument("--profile", action="store_true", help="samples all cores with perf")
+    add_argument(
+        "--set-clock",
+        action="store_true",
+        help="sets this machine's clock to the last host's, which trace_hops=true needs",
     )
-    parser.add_argument("--workload", default=DIRECTORY / "brief.toml")
-    parser.add_argument("--setup-secs", type=int, default=8)
-    parser.add_argument("--warmup-secs", type=int, default=10)
-    parser.add_argument("--duration-secs", type=int, default=60)
-    parser.add_argument(
-        "--repeat", type=int, default=1, help="passes over all variants"
-    )
-    parser.add_argument("variants", nargs="+")
+    add_argument("--repeat", type=int, default=1, help="passes over all variants")
+    add_argument("variants", nargs="+")
     options = parser.parse_args()
     probe = RoundTripProbe(
         options.hosts[(options.index + 1) % options.store_count], PROBE_PORT
     )
     barrier = Barrier(options.hosts, options.index)
+    is_adjusted = options.set_clock and not barrier.is_listener
+    clock = WallClock((options.hosts[-1], PROBE_PORT), is_adjusted)
     barrier.wait_for_all()
-    print("idle:", probe.measure_round_trips(2), flush=True)
+    idle_round_trips = probe.measure_round_trips(2)
+    if barrier.is_listener:
+        print("idle:", idle_round_trips, flush=True)
     for number, text in enumerate(options.variants * options.repeat):
+        barrier.wait_for_all()
         with Run(options, parse_variant(text), number) as run:
-            label = f"{number} {text}:" if barrier.is_listener else number
-            print(label, measure_variant(run, barrier, probe), flush=True)
+            result = measure_variant(run, barrier, probe, clock)
+        if barrier.is_listener:
+            print(f"{number} {text}: {result}", flush=True)
 
 
 if __name__ == "__main__":

@@ -3,11 +3,17 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
+use jovial_proto::hops::TARGET as HOP_TARGET;
 use parking_lot::{Condvar, Mutex};
+use tracing::Level;
 
 /// Further lines are dropped and counted.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Linux's `PIPE_BUF`.
+const ATOMIC_WRITE_BYTES: usize = 4096;
+/// The pause between writes while hops are traced. A wake-up for each event would distort the trace.
+const TRACE_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 struct State {
     buffer: Vec<u8>,
@@ -60,6 +66,13 @@ pub fn flush_logs() {
     STATE_CHANGED.wait_while_for(&mut STATE.lock(), is_pending, FLUSH_TIMEOUT);
 }
 
+/// Returns the length of the leading lines that fit one atomic write, or else of the first line.
+fn measure_chunk(lines: &[u8]) -> usize {
+    let is_newline = |byte: &u8| *byte == b'\n';
+    let last_fitting = lines[..lines.len().min(ATOMIC_WRITE_BYTES)].iter().rposition(is_newline);
+    last_fitting.or_else(|| lines.iter().position(is_newline)).map_or(lines.len(), |end| end + 1)
+}
+
 fn write_queued_lines() {
     loop {
         let mut state = STATE.lock();
@@ -71,11 +84,30 @@ fn write_queued_lines() {
         let dropped_line_count = std::mem::take(&mut state.dropped_line_count);
         drop(state);
         // Whole lines keep the output of processes that share a pipe apart.
-        for line in lines.split_inclusive(|byte| *byte == b'\n') {
-            let _ = io::stderr().write_all(line);
+        let mut remaining = &lines[..];
+        while !remaining.is_empty() {
+            let chunk;
+            (chunk, remaining) = remaining.split_at(measure_chunk(remaining));
+            let _ = io::stderr().write_all(chunk);
+        }
+        if tracing::enabled!(target: HOP_TARGET, Level::TRACE) {
+            std::thread::sleep(TRACE_BATCH_INTERVAL);
         }
         if dropped_line_count > 0 {
             tracing::warn!(dropped_line_count, "standard error was too slow for the logs");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_chunks_at_line_ends() {
+        let line = "x".repeat(999) + "\n";
+        assert_eq!(measure_chunk(line.repeat(5).as_bytes()), 4000);
+        assert_eq!(measure_chunk(("x".repeat(5000) + &line + &line).as_bytes()), 6000);
+        assert_eq!(measure_chunk(b"no line end"), 11);
     }
 }

@@ -6,13 +6,30 @@
 
 use jovial_types::{GroupId, LeaseId, Timestamp};
 
+use crate::data::DataRequest;
+
 /// The `tracing` target of every event.
 pub const TARGET: &str = "hop";
-/// The client hands the attempt to its connection.
+/// The client begins the attempt.
 pub const SENT: &str = "sent";
-/// The node that the client called has the attempt.
+/// The client has a credit, and hands the attempt to its connection.
+pub const DISPATCHED: &str = "dispatched";
+/// The gateway has read the attempt from the client's connection.
+pub const DECODED: &str = "decoded";
+/// The gateway has credits for the attempt, and routes it.
 pub const RECEIVED: &str = "received";
+/// A leader has the attempt from its gateway.
+pub const FORWARDED: &str = "forwarded";
+/// A leader has the attempt's floor.
+pub const WITNESSED: &str = "witnessed";
 pub const PROPOSED: &str = "proposed";
+/// A follower has an entry from its leader.
+pub const APPENDED: &str = "appended";
+pub const SYNCED: &str = "synced";
+pub const APPLIED: &str = "applied";
+pub const PUBLISHED: &str = "published";
+/// The gateway queues the response.
+pub const REPLIED: &str = "replied";
 pub const ACKNOWLEDGED: &str = "acknowledged";
 /// One attempt in this many is traced.
 const SAMPLING_INTERVAL: u64 = 8;
@@ -21,6 +38,19 @@ const SAMPLING_INTERVAL: u64 = 8;
 pub fn trace_attempt(hop: &str, lease: LeaseId, sequence: u64) {
     if sequence.is_multiple_of(SAMPLING_INTERVAL) {
         tracing::trace!(target: TARGET, lease = lease.0, sequence, "{hop}");
+    }
+}
+
+/// Returns the lease and the sequence number of `request`, if it is a commit.
+pub fn get_commit_attempt(request: &DataRequest) -> Option<(LeaseId, u64)> {
+    let DataRequest::Commit { attempt, .. } = request else { return None };
+    Some((attempt.lease_token.lease, attempt.sequence))
+}
+
+/// Records that `request` has reached `hop`, if it is a commit.
+pub fn trace_commit(hop: &str, request: &DataRequest) {
+    if let Some((lease, sequence)) = get_commit_attempt(request) {
+        trace_attempt(hop, lease, sequence);
     }
 }
 

@@ -16,7 +16,7 @@ use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::{FrontierRequest, ReplacedStream};
-use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
+use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame, hops};
 use jovial_types::Error;
 use jovial_types::limits::MAX_FRAME_BYTES;
 
@@ -277,6 +277,8 @@ impl ClientConnection {
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));
         responder.is_timed = is_timed(&request);
+        hops::trace_commit(hops::DECODED, &request);
+        responder.commit_attempt = hops::get_commit_attempt(&request);
         responder.set_collection(collection, &request);
         if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
             responder.set_deferrable();

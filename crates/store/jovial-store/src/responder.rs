@@ -8,8 +8,8 @@ use jovial_core::gateway::{Permit, Requester};
 use jovial_link::WriteClass;
 use jovial_net::FrameSender;
 use jovial_proto::data::{DataRequest, DataResponse, Outcome};
-use jovial_proto::{Rejection, Response, ResponseFrame};
-use jovial_types::{CollectionId, ErrorKind};
+use jovial_proto::{Rejection, Response, ResponseFrame, hops};
+use jovial_types::{CollectionId, ErrorKind, LeaseId};
 
 use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
@@ -72,6 +72,8 @@ pub struct Responder {
     pub decoded_at: Instant,
     /// `decoded_at` plus the time that the request has waited for load.
     pub started_at: Instant,
+    /// The lease and the sequence number of a commit, for its trace.
+    pub commit_attempt: Option<(LeaseId, u64)>,
     is_deferrable: bool,
     /// The collection whose activity the request is part of.
     collection: Option<CollectionId>,
@@ -87,6 +89,7 @@ impl Responder {
         Self {
             client,
             is_timed: false,
+            commit_attempt: None,
             is_deferrable: false,
             collection: None,
             adds_rows: false,
@@ -124,6 +127,9 @@ impl Responder {
         let now = Instant::now();
         if let (true, Ok(response)) = (self.is_timed, &result) {
             self.record_latency(now, response);
+        }
+        if let Some((lease, sequence)) = self.commit_attempt {
+            hops::trace_attempt(hops::REPLIED, lease, sequence);
         }
         let activity = &self.client.counters.activity;
         match (&result, self.collection) {

@@ -97,7 +97,7 @@ impl ApplyJob {
         let mut effects = Vec::with_capacity(estimate_effect_count(&entry));
         let mut results = Vec::with_capacity(entry.commands.len());
         replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
-        jovial_proto::hops::trace_index("applied", group, index);
+        jovial_proto::hops::trace_index(jovial_proto::hops::APPLIED, group, index);
         let closed = replica.state.closed();
         replica.unerased_since.get_or_insert(closed);
         for (command, applied) in entry.commands.iter().zip(&results) {

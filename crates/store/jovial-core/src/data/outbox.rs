@@ -73,7 +73,7 @@ impl Outbox {
 
     pub fn take_ready(&mut self, published: Timestamp) -> Vec<Outgoing> {
         if std::mem::replace(&mut self.traced_timestamp, published) < published {
-            jovial_proto::hops::trace_timestamp("published", None, published);
+            jovial_proto::hops::trace_timestamp(jovial_proto::hops::PUBLISHED, None, published);
         }
         for (_, answers) in self.waiting.extract_if(..=published, |_, _| true) {
             self.ready.extend(answers.into_iter().map(|(outgoing, _)| outgoing));

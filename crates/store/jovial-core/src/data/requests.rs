@@ -23,12 +23,6 @@ use crate::{Caller, Monotonic, Now};
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
 const REPLICA_RETRY_AFTER: Duration = Duration::from_secs(1);
 
-fn trace_commit(hop: &str, request: &DataRequest) {
-    if let DataRequest::Commit { attempt, .. } = request {
-        hops::trace_attempt(hop, attempt.lease_token.lease, attempt.sequence);
-    }
-}
-
 /// Returns the partition whose leader must receive `request`.
 pub(super) fn get_partition(request: &DataRequest) -> Option<GroupId> {
     match request {
@@ -154,7 +148,7 @@ impl DataPlane {
         caller: Caller,
         request: DataRequest,
     ) -> Result<(), Rejection> {
-        trace_commit(hops::RECEIVED, &request);
+        hops::trace_commit(hops::RECEIVED, &request);
         // The clients of a node that is leaving must learn of the others in time.
         if self.is_leaving()
             && let Some(group) = get_partition(&request)
@@ -231,7 +225,7 @@ impl DataPlane {
     pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
         let Forward { connection, request_id, batch, is_deferred, timeout_ms, request } = forward;
         let deadline = now.monotonic + Duration::from_millis(timeout_ms.into());
-        trace_commit("forwarded", &request);
+        hops::trace_commit(hops::FORWARDED, &request);
         let caller = Caller { gateway: Some(gateway), connection, request_id };
         if is_deferred {
             self.deferral.deferred_callers.insert(caller);
@@ -308,7 +302,7 @@ impl DataPlane {
         transaction: Box<Transaction>,
     ) {
         let (partition, id) = (transaction.part.partition, transaction.id());
-        hops::trace_attempt("forwarded", id.lease, id.sequence);
+        hops::trace_attempt(hops::FORWARDED, id.lease, id.sequence);
         let capacity = validate_share(&transaction)
             .and_then(|()| self.check_replicas(partition, !transaction.part.writes.is_empty()))
             .and_then(|()| self.check_capacity(partition, &transaction.attempt, None))
@@ -349,14 +343,14 @@ impl DataPlane {
                 self.outbox.reject(caller, Rejection::create_expired())
             }
             Waiter::Request(caller, request) => {
-                trace_commit("witnessed", &request);
+                hops::trace_commit(hops::WITNESSED, &request);
                 if let Err(rejection) = self.dispatch_request(now, caller, request, floor) {
                     self.outbox.reject(caller, rejection);
                 }
             }
             Waiter::Prepare(from, transaction) => {
                 let (partition, id) = (transaction.part.partition, transaction.id());
-                hops::trace_attempt("witnessed", id.lease, id.sequence);
+                hops::trace_attempt(hops::WITNESSED, id.lease, id.sequence);
                 self.submit_vote(from, partition, id, Command::Transaction(*transaction));
             }
         }

@@ -1,5 +1,6 @@
 //! The follower's role: what a replica does with its leader's messages.
 
+use jovial_proto::hops;
 use jovial_types::NodeId;
 
 use super::durable::{Position, Trust};
@@ -46,6 +47,7 @@ impl Follower {
         self.record_notice(notice);
         let result = core.log.accept_entries(previous, entries, notice.commit);
         let (index, conflict) = (result.unwrap_or(previous.index), result.err());
+        hops::trace_index(hops::APPENDED, core.group, index);
         core.send(
             from,
             Body::AppendResponse(AppendResponse { sender: core.identity, index, conflict }),

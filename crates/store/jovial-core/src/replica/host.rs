@@ -262,7 +262,11 @@ impl ReplicaHost {
                 if let Some(replica) = self.replicas.activate(group) {
                     let log = &mut replica.raft.core.log;
                     log.record_sync(event.synced_sequence);
-                    jovial_proto::hops::trace_index("synced", group, log.synced_index());
+                    jovial_proto::hops::trace_index(
+                        jovial_proto::hops::SYNCED,
+                        group,
+                        log.synced_index(),
+                    );
                 }
             }
             for (to, message) in batch.messages {

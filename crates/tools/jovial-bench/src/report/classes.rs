@@ -9,6 +9,14 @@ use crate::workload::format_zone;
 /// Each transaction is of one of these kinds. The classes of the zones follow them.
 const KIND_NAMES: [&str; 3] = ["one_partition", "several_partitions", "read_then_write"];
 
+fn get_kind(transaction: &Transaction) -> usize {
+    if transaction.is_conditional { 2 } else { usize::from(transaction.is_multi_partition) }
+}
+
+pub fn get_kind_name(transaction: &Transaction) -> &'static str {
+    KIND_NAMES[get_kind(transaction)]
+}
+
 /// The latencies of one class.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClassReport {
@@ -27,12 +35,7 @@ impl ClassSamples {
 
     /// Adds `sample` to the kind of `transaction`, and to the zone of its session.
     pub fn push(&mut self, transaction: &Transaction, sample: Sample) {
-        let kind = if transaction.is_conditional {
-            2
-        } else {
-            usize::from(transaction.is_multi_partition)
-        };
-        self.0[kind].push(sample);
+        self.0[get_kind(transaction)].push(sample);
         if let Some(zone) = transaction.zone {
             self.0[KIND_NAMES.len() + zone as usize].push(sample);
         }

@@ -4,15 +4,20 @@
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use jovial_proto::hops::{ACKNOWLEDGED, PROPOSED, RECEIVED, SENT, TARGET};
+use jovial_proto::hops::{
+    ACKNOWLEDGED, APPENDED, APPLIED, PROPOSED, PUBLISHED, RECEIVED, REPLIED, SENT, SYNCED, TARGET,
+};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::latency::{Latency, Percentiles, Sample, convert_to_sample};
+use super::phases::{HOPS, TracedAttempt};
 use crate::clock::Micros;
+use crate::record::RunRecord;
 
 /// The commits that took one kind of path.
 #[derive(Clone, Debug, Serialize)]
@@ -36,7 +41,7 @@ pub struct HopReport {
 
 #[derive(Debug, Default, PartialEq)]
 struct Event {
-    /// On the wall clock.
+    /// On the wall clock when it is parsed, and on the run's clock in a `Trace`.
     time: Micros,
     hop: String,
     lease: Option<u64>,
@@ -87,6 +92,11 @@ struct Trace<'a> {
     series: BTreeMap<SeriesKey<'a>, Vec<(u64, Micros)>>,
 }
 
+/// Returns when `series` reached `value`.
+fn find_time(series: &[(u64, Micros)], value: u64) -> Option<Micros> {
+    Some(series.get(series.partition_point(|(reached, _)| *reached < value))?.1)
+}
+
 impl<'a> Trace<'a> {
     fn add_event(&mut self, process: &'a str, event: Event) {
         if let Some(attempt) = event.lease.zip(event.sequence) {
@@ -99,6 +109,74 @@ impl<'a> Trace<'a> {
         if series.last().is_none_or(|(last, _)| *last < value) {
             series.push((value, time));
         }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        for (attempt, events) in other.attempts {
+            self.attempts.entry(attempt).or_default().extend(events);
+        }
+        self.series.extend(other.series);
+        self
+    }
+
+    fn list_series(
+        &self,
+        partition: Option<u64>,
+    ) -> impl Iterator<Item = (&SeriesKey<'a>, &Vec<(u64, Micros)>)> {
+        let first = SeriesKey { partition, is_index: false, process: "", hop: String::new() };
+        self.series.range(first..).take_while(move |(key, _)| key.partition == partition)
+    }
+
+    /// Returns the times of `HOPS` for an acknowledged attempt of a session. Where it has several
+    /// partitions or was sent again, a hop counts when the last copy reached it.
+    fn follow_attempt(&self, events: &[(&str, Event)]) -> Option<TracedAttempt> {
+        let list_events = |hop| events.iter().filter(move |(_, event)| event.hop == hop);
+        let (session, acknowledgement) = list_events(ACKNOWLEDGED).next()?;
+        let (gateway, _) = list_events(REPLIED).max_by_key(|(_, event)| event.time)?;
+        let timestamp = acknowledgement.timestamp.filter(|_| session.starts_with("session-"))?;
+        // One follower is enough. The gateway answers from its own replica if it has one.
+        let follow_proposal = |(leader, proposal): &'_ (&str, Event)| {
+            let find_first = |hop: &str, is_included: &dyn Fn(&str) -> bool| {
+                let series = self.list_series(proposal.partition);
+                let series = series.filter(|(key, _)| key.hop == hop && is_included(key.process));
+                series.filter_map(|(_, series)| find_time(series, proposal.index?)).min()
+            };
+            let follower_sync = find_first(SYNCED, &|process| process != *leader);
+            let own_apply = find_first(APPLIED, &|process| process == *leader);
+            let gateway_apply = find_first(APPLIED, &|process| process == *gateway);
+            let (apply, answerer) = match gateway_apply {
+                Some(time) if own_apply.is_none_or(|own| time < own) => (gateway_apply, *gateway),
+                _ => (own_apply, *leader),
+            };
+            let key = SeriesKey {
+                partition: None,
+                is_index: false,
+                process: answerer,
+                hop: PUBLISHED.into(),
+            };
+            let publication = self.series.get(&key).and_then(|it| find_time(it, timestamp));
+            let times = [
+                (APPENDED, find_first(APPENDED, &|_| true)),
+                (SYNCED, follower_sync.max(find_first(SYNCED, &|process| process == *leader))),
+                (APPLIED, apply),
+                (PUBLISHED, publication.max(apply)),
+            ];
+            (apply, leader.to_string(), times)
+        };
+        let proposals: Vec<_> = list_events(PROPOSED).map(follow_proposal).collect();
+        let find_hop_time = |hop| {
+            let times = list_events(hop).map(|(_, event)| event.time);
+            let progress = proposals.iter().flat_map(|(.., times)| times);
+            let progress = progress.filter(|(name, _)| *name == hop).filter_map(|(_, time)| *time);
+            times.chain(progress).max()
+        };
+        Some(TracedAttempt {
+            timestamp,
+            acknowledgement_time: acknowledgement.time,
+            hop_times: HOPS.map(find_hop_time),
+            gateway: gateway.to_string(),
+            leader: proposals.iter().max()?.1.clone(),
+        })
     }
 
     /// Returns the path and the timeline of an acknowledged attempt that a session sent in `period`.
@@ -117,15 +195,15 @@ impl<'a> Trace<'a> {
         let gateway = list_events(RECEIVED).min_by_key(|(_, it)| it.time).map(|(name, _)| *name);
         let is_leader = |process: &str| proposals.iter().any(|(leader, _)| *leader == process);
 
-        let progress = self.series.iter().filter_map(|(key, series)| {
+        let partitions = proposals.iter().map(|(_, event)| event.partition).chain([None]);
+        let series = partitions.flat_map(|partition| self.list_series(partition));
+        let progress = series.filter_map(|(key, series)| {
             let proposal = proposals.iter().find(|(_, event)| event.partition == key.partition);
             let value = match proposal {
                 Some((_, event)) if key.is_index => event.index?,
-                None if key.partition.is_some() => return None,
                 _ => timestamp,
             };
-            let (_, time) = series.get(series.partition_point(|(reached, _)| *reached < value))?;
-            Some((key.process, &key.hop, *time))
+            Some((key.process, &key.hop, find_time(series, value)?))
         });
         let mut timeline = Timeline::new();
         for (process, hop, time) in
@@ -154,9 +232,8 @@ impl<'a> Trace<'a> {
 
     fn build_reports(&self, period: &Range<Micros>) -> Vec<PathReport> {
         let mut paths = BTreeMap::<_, Vec<Timeline>>::new();
-        for (path, timeline) in
-            self.attempts.values().filter_map(|it| self.build_timeline(it, period))
-        {
+        let timelines = self.attempts.par_iter().map(|(_, it)| self.build_timeline(it, period));
+        for (path, timeline) in timelines.flatten().collect::<Vec<_>>() {
             paths.entry(path).or_default().push(timeline);
         }
         paths.into_iter().map(|(name, it)| PathReport { name, hops: summarize_hops(it) }).collect()
@@ -189,21 +266,38 @@ fn summarize_hops(mut timelines: Vec<Timeline>) -> Vec<HopReport> {
     hops
 }
 
-/// Reads each process's log in `log_directory`. `period` is on the wall clock.
-pub fn build_path_reports(log_directory: &Path, period: Range<Micros>) -> Result<Vec<PathReport>> {
-    let paths = log_directory.read_dir()?.map(|entry| Ok(entry?.path()));
-    let (paths, mut trace) = (paths.collect::<Result<Vec<_>>>()?, Trace::default());
-    for path in &paths {
-        let process = path.file_stem().and_then(|name| name.to_str()).unwrap_or_default();
-        let file = std::fs::File::open(path);
-        let file = file.with_context(|| format!("cannot read {}", path.display()))?;
-        for line in BufReader::new(file).split(b'\n') {
-            if let Some(event) = parse_event(&String::from_utf8_lossy(&line?)) {
-                trace.add_event(process, event);
-            }
+/// `wall_clock_offset` is what the wall clock of the log's machine is ahead of the run's clock.
+fn read_log(path: &Path, wall_clock_offset: Micros) -> Result<Trace<'_>> {
+    let process = path.file_stem().and_then(|name| name.to_str()).unwrap_or_default();
+    let file = std::fs::File::open(path);
+    let file = file.with_context(|| format!("cannot read {}", path.display()))?;
+    let mut trace = Trace::default();
+    for line in BufReader::new(file).split(b'\n') {
+        if let Some(event) = parse_event(&String::from_utf8_lossy(&line?)) {
+            let time = event.time.saturating_sub(wall_clock_offset);
+            trace.add_event(process, Event { time, ..event });
         }
     }
-    Ok(trace.build_reports(&period))
+    Ok(trace)
+}
+
+/// Reads each log in the `logs` of the parts' `directories`. Returns the paths of the commits that were
+/// sent in `period`, and all traced attempts.
+pub fn analyze_logs(
+    directories: &[PathBuf],
+    period: Range<Micros>,
+) -> Result<(Vec<PathReport>, Vec<TracedAttempt>)> {
+    let mut logs = Vec::new();
+    for directory in directories {
+        let wall_clock_offset = RunRecord::load(directory)?.wall_clock_offset;
+        for entry in directory.join("logs").read_dir()? {
+            logs.push((entry?.path(), wall_clock_offset));
+        }
+    }
+    let traces = logs.par_iter().map(|(path, offset)| read_log(path, *offset));
+    let trace = traces.try_reduce(Trace::default, |left, right| Ok(left.merge(right)))?;
+    let attempts = trace.attempts.par_iter().filter_map(|(_, it)| trace.follow_attempt(it));
+    Ok((trace.build_reports(&period), attempts.collect()))
 }
 
 #[cfg(test)]

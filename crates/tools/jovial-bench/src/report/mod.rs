@@ -7,6 +7,7 @@ mod hops;
 mod html;
 mod latency;
 mod listens;
+mod phases;
 mod run_data;
 mod text;
 mod visibility;
@@ -22,6 +23,7 @@ pub use self::faults::FaultReport;
 pub use self::hops::{HopReport, PathReport};
 pub use self::latency::Latency;
 use self::latency::{Percentiles, SampleSeries, convert_to_millis, convert_to_sample};
+pub use self::phases::{PhaseReport, PhaseTable, SlowGroup};
 use self::run_data::{ProcessData, RunData};
 pub(crate) use self::text::format_number;
 use self::visibility::Visibility;
@@ -90,6 +92,7 @@ pub struct Report {
     pub check: jovial_check::Report,
     /// With `trace_hops`, where the time of a commit went.
     pub commit_paths: Vec<PathReport>,
+    pub commit_phases: Vec<PhaseTable>,
     pub faults: Vec<FaultReport>,
     pub timeline: Vec<TimelineEntry>,
     pub workload: Workload,
@@ -116,7 +119,12 @@ impl Report {
     pub fn build(directories: &[PathBuf]) -> Result<Self> {
         let run = RunData::load(directories)?;
         let (record, schedule) = (&run.record, run.schedule());
-        let visibility = Visibility::compute(&run)?;
+        let (commit_paths, attempts) = match record.workload.trace_hops {
+            true => hops::analyze_logs(directories, schedule.start_time..schedule.end_time)?,
+            false => Default::default(),
+        };
+        let mut traced_commits = phases::match_transactions(&run, attempts);
+        let visibility = Visibility::compute(&run, &mut traced_commits)?;
         let mut commits = SampleSeries::new(run.second_count());
         for transaction in run.list_transactions(schedule.start_time, schedule.end_time) {
             let second =
@@ -149,12 +157,6 @@ impl Report {
             record.node_samples.iter().filter(|s| s.time <= schedule.end_time + SECOND / 2);
         let disk_bytes: BTreeMap<u32, u64> = last_samples.map(|s| (s.node, s.disk_bytes)).collect();
         let check = jovial_check::check_files(directories)?;
-        let mut commit_paths = Vec::new();
-        if record.workload.trace_hops {
-            let offset = record.wall_clock_offset;
-            let period = schedule.start_time + offset..schedule.end_time + offset;
-            commit_paths = hops::build_path_reports(&directories[0].join("logs"), period)?;
-        }
 
         let mut report = Self {
             name: record.workload.name.clone(),
@@ -225,6 +227,7 @@ impl Report {
             violations: check.violation_count,
             check,
             commit_paths,
+            commit_phases: phases::build_phase_tables(&run, traced_commits),
             faults: faults::build_fault_reports(&run, &visibility),
             timeline,
             workload: record.workload.clone(),

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{FaultReport, HopReport, Latency, Report};
+use super::{FaultReport, HopReport, Latency, PhaseReport, Report, SlowGroup};
 
 pub const LATENCY_HEADER: [&str; 6] = ["latency (ms)", "p50", "p99", "p99.9", "max", "count"];
 pub const ROUND_TRIP_HEADER: [&str; 6] =
@@ -38,6 +38,20 @@ fn format_hop_row(hop: &HopReport) -> [String; 7] {
         .map(|millis| millis.map_or("-".into(), |_| format_number(millis)));
     let [name, p50, p99, _, _, count] = format_latency_row(&hop.hop, &hop.elapsed_ms);
     [name, hop.process.clone(), p50, p99, count, median_commit, p99_commit]
+}
+
+fn format_phase_row(phase: &PhaseReport) -> [String; 7] {
+    let (duration, elapsed) = (phase.duration_ms, phase.elapsed_ms);
+    let [p50, p99, end_p50, end_p99] =
+        [duration.p50, duration.p99, elapsed.p50, elapsed.p99].map(format_number);
+    let [mean, slowest] = [phase.mean_ms, phase.slowest_mean_ms].map(Some).map(format_number);
+    [phase.name.into(), p50, p99, mean, slowest, end_p50, end_p99]
+}
+
+fn format_group_row(group: &SlowGroup) -> [String; 4] {
+    let [slowest, all] =
+        [group.percent_of_slowest, group.percent_of_all].map(|it| format!("{it:.1}"));
+    [group.name.clone(), slowest, all, group.longest_phase.into()]
 }
 
 impl Report {
@@ -204,6 +218,17 @@ impl fmt::Display for Report {
         for path in &self.commit_paths {
             let header = [path.name, "at", "p50", "p99", "count", "median commit", "p99 commit"];
             write_table(formatter, header, path.hops.iter().map(format_hop_row).collect())?;
+        }
+        for table in &self.commit_phases {
+            let title = format!(
+                "phase (ms), seconds {}-{}",
+                table.period_secs.start, table.period_secs.end
+            );
+            let header = [&title, "p50", "p99", "mean", "slowest 1%", "end p50", "end p99"];
+            write_table(formatter, header, table.phases.iter().map(format_phase_row).collect())?;
+            let header = ["slowest 1%", "% of them", "% of all", "longest phase"];
+            let rows = table.slowest_groups.iter().map(format_group_row).collect();
+            write_table(formatter, header, rows)?;
         }
         write_table(formatter, FAULT_HEADER, self.list_fault_rows())?;
         self.check.fmt(formatter)

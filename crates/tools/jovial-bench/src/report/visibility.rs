@@ -2,12 +2,14 @@
 //! controller has seen the uppers of those of its tables that it watches pass its timestamp.
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::classes::ClassSamples;
 use super::latency::{
     INFINITE, Percentiles, Sample, SampleSeries, convert_to_sample, select_quantile,
 };
+use super::phases::TracedCommit;
 use super::run_data::{ProcessInfo, RunData, Transaction};
 use crate::clock::Micros;
 use crate::measurement::{Measurement, read_measurements};
@@ -140,13 +142,22 @@ pub struct Visibility {
 
 impl Visibility {
     /// Without controllers, a transaction counts as visible when it is acknowledged.
-    pub fn compute(run: &RunData) -> Result<Self> {
+    /// Also fills the `visible_samples` of `traced`.
+    pub fn compute(run: &RunData, traced: &mut [TracedCommit<'_>]) -> Result<Self> {
+        let traced_transactions = Vec::from_iter(traced.iter().map(|it| it.transaction));
+        let traced = Mutex::new(traced);
         let is_bystander = mark_bystander_tables(run);
         let controllers =
             run.processes.par_iter().filter(|(info, _)| info.slot.role == Role::Controller);
         let compute = |(info, _): &(ProcessInfo, _)| {
             let mut log = FrontierLog::default();
             read_measurements(&info.path, |measurement| log.add_measurement(measurement))?;
+            let samples = traced_transactions.iter().map(|it| log.compute_sample(it, info));
+            let samples: Vec<_> = samples.collect();
+            for (commit, sample) in traced.lock().iter_mut().zip(samples) {
+                let sample = sample.filter(|sample| *sample != INFINITE);
+                commit.visible_samples.extend(sample.map(|sample| (sample, info.slot.index)));
+            }
             let find_current_time =
                 |timestamp| log.find_all_visible_time(run.layout.tables(), timestamp);
             let times =

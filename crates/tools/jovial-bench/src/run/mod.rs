@@ -89,7 +89,6 @@ impl RunOptions {
             ("a fault with role=\"store\"", faults.iter().any(|it| it.role == FaultRole::Store)),
             ("[network]", workload.network != NetworkModel::default()),
             ("[operator]", workload.operator != OperatorTasks::default()),
-            ("trace_hops", workload.trace_hops),
         ];
         for (feature, is_used) in local_features {
             ensure!(
