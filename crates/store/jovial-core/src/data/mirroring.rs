@@ -54,6 +54,7 @@ impl DataPlane {
         let (published, mut messages) = (self.link.timeline().published(), Vec::new());
         self.link.timeline_mut().select_hub(&self.routes);
         self.mirror.server.expire_subscriptions(now);
+        self.mirror.follow_topology(self.link.catalog().topology().version);
         let mut mirror = std::mem::take(&mut self.mirror);
         mirror.follow_partitions((now, published), self, &mut messages);
         self.mirror = mirror;
@@ -114,6 +115,11 @@ impl DataPlane {
 impl ReplicaDirectory for DataPlane {
     fn get_local_closed(&self, partition: GroupId) -> Option<Timestamp> {
         self.partitions.get(&partition).map(|replica| replica.state.closed())
+    }
+
+    fn is_local_leaving(&self, partition: GroupId) -> bool {
+        let placement = self.link.catalog().topology().get_group(partition);
+        placement.is_some_and(|it| it.iter_members().all(|node| node != self.node))
     }
 
     fn list_candidates(&self, partition: GroupId) -> Vec<Candidate> {

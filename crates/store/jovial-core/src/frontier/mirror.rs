@@ -1,6 +1,10 @@
 //! Chooses the replica that feeds each demanded partition, and passes on the updates that continue a
 //! snapshot without a gap.
+//!
+//! A feed that works is replaced only once its *successor* has delivered a snapshot that is as current.
+//! So a replica that is still copying the partition never interrupts the updates.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +24,10 @@ const MAX_LAG: Duration = Duration::from_millis(700);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a replica whose feed lagged is ranked below the others.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// How far the snapshot of a successor may be behind the feed that it replaces.
+const MAX_SUCCESSOR_LAG: Duration = Duration::from_millis(50);
+/// The wait for that snapshot, and how long its replica is ranked below the others if it fails.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A replica that could feed a partition.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +41,9 @@ pub struct Candidate {
 pub trait ReplicaDirectory {
     /// Returns the closed timestamp of the local replica of `partition`.
     fn get_local_closed(&self, partition: GroupId) -> Option<Timestamp>;
+
+    /// Returns whether the topology places no replica of `partition` on this node.
+    fn is_local_leaving(&self, partition: GroupId) -> bool;
 
     /// Lists the reachable replicas of `partition` on other nodes.
     fn list_candidates(&self, partition: GroupId) -> Vec<Candidate>;
@@ -48,7 +59,8 @@ struct Feed {
     /// A snapshot has arrived, and every batch since then.
     is_continuous: bool,
     table_upper: Timestamp,
-    /// Set from a gap until the next request for a snapshot, or its arrival.
+    /// Set from a gap until the next request for a snapshot, or its arrival. For a successor, set if
+    /// its snapshot was behind.
     is_interrupted: bool,
     /// Batches that are reordered keep making gaps, so an interrupted feed is requested again at most
     /// once per `RENEWAL_INTERVAL`.
@@ -64,6 +76,10 @@ pub struct Mirror {
     demand: FrontierDemand,
     /// Has only partitions of `demand`.
     feeds: BTreeMap<GroupId, Feed>,
+    /// Has only partitions of `feeds`, each from another node than there.
+    successors: BTreeMap<GroupId, Feed>,
+    /// That of the latest comparison of all feeds with the other replicas.
+    topology_version: u64,
     /// The stream and the sequence of the next batch from each node.
     expected_batches: BTreeMap<NodeId, (u64, u64)>,
     /// The nodes that have not been sent their current feeds.
@@ -86,9 +102,17 @@ impl Mirror {
     /// Closes the feeds whose demand has changed. `follow_partitions` opens the new ones.
     pub fn set_demand(&mut self, demand: FrontierDemand) {
         let is_changed = |id: &GroupId, _: &mut Feed| demand.get(id) != self.demand.get(id);
-        let closed = self.feeds.extract_if(.., is_changed);
-        self.changed_nodes.extend(closed.map(|(_, feed)| feed.node));
+        for feeds in [&mut self.feeds, &mut self.successors] {
+            self.changed_nodes.extend(feeds.extract_if(.., is_changed).map(|(_, feed)| feed.node));
+        }
         self.demand = demand;
+    }
+
+    /// Has the next `follow_partitions` compare all feeds with the other replicas, if `version` is new.
+    pub fn follow_topology(&mut self, version: u64) {
+        if std::mem::replace(&mut self.topology_version, version) != version {
+            self.next_renewal_at = Monotonic::ZERO;
+        }
     }
 
     /// Opens, replaces and renews feeds.
@@ -106,11 +130,13 @@ impl Mirror {
         let is_working = |feed: &Feed| {
             feed.table_upper + MAX_LAG >= published && replicas.is_node_reachable(feed.node)
         };
-        let unsettled = self.demand.iter().filter(|(partition, _)| {
-            is_renewal_due || !self.feeds.get(partition).is_some_and(is_working)
+        let unsettled = self.demand.iter().filter_map(|(id, demand)| {
+            let is_working = self.feeds.get(id).is_some_and(is_working);
+            (is_renewal_due || !is_working || self.successors.contains_key(id))
+                .then_some((*id, *demand, is_working))
         });
-        for (partition, demand) in Vec::from_iter(unsettled.map(|(id, demand)| (*id, *demand))) {
-            self.follow_partition((now, published), (partition, demand), replicas);
+        for (partition, demand, is_working) in Vec::from_iter(unsettled) {
+            self.follow_partition((now, published), (partition, demand), is_working, replicas);
         }
         for feed in self.feeds.values_mut() {
             if feed.is_interrupted && now >= feed.next_request_at {
@@ -127,6 +153,7 @@ impl Mirror {
         &mut self,
         (now, published): (Monotonic, Timestamp),
         (partition, demand): (GroupId, PartitionDemand),
+        is_working: bool,
         replicas: &impl ReplicaDirectory,
     ) {
         let is_lagging = |upper: Timestamp| upper + MAX_LAG < published;
@@ -139,6 +166,15 @@ impl Mirror {
             self.changed_nodes.insert(feed.node);
             self.feeds.remove(&partition);
         }
+        if let Some(successor) = self.successors.remove(&partition) {
+            if successor.is_interrupted || now >= successor.opened_at + SUCCESSOR_TIMEOUT {
+                self.avoided_until.insert((partition, successor.node), now + SUCCESSOR_TIMEOUT);
+            } else if is_working {
+                self.successors.insert(partition, successor);
+                return;
+            }
+            self.changed_nodes.insert(successor.node);
+        }
         let current = self.feeds.get(&partition).map(|feed| feed.node);
         let get_rank = |candidate: &Candidate| {
             let avoided_until = self.avoided_until.get(&(partition, candidate.node));
@@ -150,12 +186,22 @@ impl Mirror {
             (avoided_until.copied(), delay, candidate.node)
         };
         let remote = replicas.list_candidates(partition).into_iter().min_by_key(get_rank);
-        let local_closed = replicas.get_local_closed(partition);
-        let local = local_closed.filter(|closed| remote.is_none() || !is_lagging(*closed));
+        let is_local_usable = |closed: &Timestamp| {
+            !is_lagging(*closed)
+                && !replicas.is_local_leaving(partition)
+                && !self.avoided_until.contains_key(&(partition, self.node))
+        };
+        let local = replicas.get_local_closed(partition);
+        let local = local.filter(|closed| remote.is_none() || is_local_usable(closed));
         let best = local.map(|_| self.node).or(remote.map(|candidate| candidate.node));
         if let Some(node) = best.filter(|_| best != current) {
-            self.changed_nodes.extend(current);
-            self.open_feed(now, (partition, demand.include_sinces), node);
+            let feed = self.open_feed(now, (partition, demand.include_sinces), node);
+            if is_working {
+                self.successors.insert(partition, feed);
+            } else {
+                self.changed_nodes.extend(current);
+                self.feeds.insert(partition, feed);
+            }
         }
     }
 
@@ -164,20 +210,36 @@ impl Mirror {
         now: Monotonic,
         (partition, include_sinces): (GroupId, bool),
         node: NodeId,
-    ) {
+    ) -> Feed {
         self.last_feed_id = self.last_feed_id.wrapping_add(1);
-        let request = FeedRequest { partition, id: self.last_feed_id, include_sinces };
-        let feed = Feed {
+        self.changed_nodes.insert(node);
+        Feed {
             node,
-            request,
+            request: FeedRequest { partition, id: self.last_feed_id, include_sinces },
             opened_at: now,
             is_continuous: false,
             table_upper: Timestamp::MIN,
             is_interrupted: false,
             next_request_at: now,
+        }
+    }
+
+    /// Replaces the feed of the partition of `snapshot` if `from` is its successor, and is current.
+    fn review_successor(&mut self, from: NodeId, snapshot: &FrontierUpdate) {
+        let partition = snapshot.partition;
+        let (Entry::Occupied(mut successor), Some(feed)) =
+            (self.successors.entry(partition), self.feeds.get_mut(&partition))
+        else {
+            return;
         };
-        self.feeds.insert(partition, feed);
-        self.changed_nodes.insert(node);
+        if successor.get().node != from {
+            return;
+        }
+        if snapshot.table_upper + MAX_SUCCESSOR_LAG >= feed.table_upper {
+            self.changed_nodes.insert(std::mem::replace(feed, successor.remove()).node);
+        } else {
+            successor.get_mut().is_interrupted = true;
+        }
     }
 
     /// Sends their feeds to `changed_nodes`, and if `is_renewal_due` to the other nodes that have any.
@@ -187,13 +249,14 @@ impl Mirror {
         }
         let changed_nodes = std::mem::take(&mut self.changed_nodes);
         let mut requests = BTreeMap::from_iter(changed_nodes.iter().map(|it| (*it, Vec::new())));
-        for feed in self.feeds.values() {
+        for feed in self.feeds.values().chain(self.successors.values()) {
             requests.entry(feed.node).or_default().push(feed.request);
         }
         if is_renewal_due {
             self.expected_batches.retain(|node, _| requests.contains_key(node));
         }
-        for (node, feeds) in requests {
+        for (node, mut feeds) in requests {
+            feeds.sort_unstable_by_key(|feed| feed.partition);
             let is_renewal = !changed_nodes.contains(&node);
             if is_renewal_due || !is_renewal {
                 messages.push((node, MirrorMessage::Subscribe { feeds, is_renewal }));
@@ -217,6 +280,9 @@ impl Mirror {
             }
         }
         for update in updates {
+            if update.is_snapshot {
+                self.review_successor(from, &update);
+            }
             if let Some(feed) = self.feeds.get_mut(&update.partition)
                 && feed.node == from
                 && (feed.is_continuous || update.is_snapshot)

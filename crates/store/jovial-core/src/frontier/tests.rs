@@ -12,15 +12,20 @@ const SERVER: NodeId = NodeId(2);
 const STANDBY: NodeId = NodeId(3);
 const PARTITIONS: [GroupId; 2] = [GroupId(2), GroupId(3)];
 
-struct Replicas;
+/// The nodes with a replica.
+struct Replicas(Vec<NodeId>);
 
 impl ReplicaDirectory for Replicas {
     fn get_local_closed(&self, _: GroupId) -> Option<Timestamp> {
         None
     }
 
+    fn is_local_leaving(&self, _: GroupId) -> bool {
+        true
+    }
+
     fn list_candidates(&self, _: GroupId) -> Vec<Candidate> {
-        [SERVER, STANDBY].map(|node| Candidate { node, delay: Duration::ZERO }).into()
+        self.0.iter().map(|&node| Candidate { node, delay: Duration::ZERO }).collect()
     }
 
     fn is_node_reachable(&self, _: NodeId) -> bool {
@@ -32,13 +37,15 @@ struct Fixture {
     now: Monotonic,
     mirror: Mirror,
     server: FeedServer,
+    replicas: Replicas,
 }
 
 impl Fixture {
     /// Returns a mirror that has the snapshots of `PARTITIONS`, with the sinces of the first.
     fn new() -> Self {
         let (mirror, server) = (Mirror::new(MIRROR, 100), FeedServer::new(200));
-        let mut fixture = Self { now: Monotonic::ZERO, mirror, server };
+        let replicas = Replicas(vec![SERVER, STANDBY]);
+        let mut fixture = Self { now: Monotonic::ZERO, mirror, server, replicas };
         let build_demand =
             |id| (id, PartitionDemand { id: 1, include_sinces: id == PARTITIONS[0] });
         fixture.mirror.set_demand(PARTITIONS.map(build_demand).into());
@@ -70,7 +77,7 @@ impl Fixture {
     fn follow_partitions(&mut self, now_ms: u64) -> Vec<(NodeId, usize)> {
         self.now = Duration::from_millis(now_ms);
         let (times, mut messages) = ((self.now, Timestamp::MIN + self.now), Vec::new());
-        self.mirror.follow_partitions(times, &Replicas, &mut messages);
+        self.mirror.follow_partitions(times, &self.replicas, &mut messages);
         self.deliver_subscriptions(messages)
     }
 
@@ -94,6 +101,18 @@ impl Fixture {
             self.mirror.handle_batch(SERVER, batch, |update| updates.push(update));
         }
         updates
+    }
+
+    /// Returns how many snapshots the mirror passes on, of one for each partition from `node`.
+    fn deliver_snapshots(&mut self, node: NodeId, table_upper: Timestamp) -> usize {
+        let build_snapshot = |partition| {
+            let update = self.build_update(partition, false);
+            FrontierUpdate { is_snapshot: true, table_upper, ..update }.into()
+        };
+        let updates = PARTITIONS.map(build_snapshot).into();
+        let (batch, mut count) = (UpdateBatch { stream: 1, sequence: 0, updates }, 0);
+        self.mirror.handle_batch(node, batch, |_| count += 1);
+        count
     }
 
     /// Returns whether each delivered update is a snapshot.
@@ -171,4 +190,20 @@ fn move_only_the_lagging_feed_to_another_node() {
     assert_eq!(fixture.follow_partitions(800), [(SERVER, 1), (STANDBY, 1)]);
     let updates = fixture.deliver_batches(in_flight);
     assert_eq!(Vec::from_iter(updates.iter().map(|it| it.partition)), PARTITIONS[..1]);
+}
+
+#[test]
+fn leave_a_removed_replica_at_once_for_one_that_has_caught_up() {
+    let (mut fixture, follower) = (Fixture::new(), NodeId(4));
+    fixture.replicas = Replicas(vec![STANDBY, follower]);
+    fixture.mirror.follow_topology(1);
+    assert_eq!(fixture.follow_partitions(100), [(SERVER, 2), (STANDBY, 2)]);
+    assert_eq!(fixture.exchange_updates(&PARTITIONS), [false, false]);
+    // `STANDBY` has an empty replica, which waits for its copy.
+    assert_eq!(fixture.deliver_snapshots(STANDBY, Timestamp::MIN), 0);
+    assert_eq!(fixture.follow_partitions(200), [(STANDBY, 0), (follower, 2)]);
+    assert_eq!(fixture.exchange_updates(&PARTITIONS), [false, false]);
+    assert_eq!(fixture.deliver_snapshots(follower, Timestamp::MIN + fixture.now), 2);
+    assert!(fixture.exchange_updates(&PARTITIONS).is_empty());
+    assert_eq!(fixture.follow_partitions(300), [(SERVER, 0)]);
 }

@@ -12,6 +12,7 @@ use super::{FUTURE_CHECK_INTERVAL, Promise, ReadContext, ReadMessage, Role};
 use crate::data::leader::{CLOSING_MARGIN, IDLE_TICK_INTERVAL};
 use crate::data::outbox::Outgoing;
 use crate::data::{DataMessage, DataPlane, PartitionReplica};
+use crate::frontier::ReplicaDirectory;
 use crate::replica::Position;
 use crate::{Caller, Monotonic, Now, Output};
 
@@ -36,7 +37,9 @@ impl DataPlane {
         let is_current = timeline.is_synchronized()
             && replica.state.closed() + MAX_FOLLOWER_LAG >= timeline.current_timestamp(now)
             && !self.routes.is_slow(leader)
-            && !self.routes.has_detour(leader);
+            && !self.routes.has_detour(leader)
+            // Its leader stops sending it entries without notice.
+            && !self.is_local_leaving(group);
         if is_current && !replica.state.is_suspended(term) {
             Role::Follower
         } else {
