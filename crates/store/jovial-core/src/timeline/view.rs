@@ -16,6 +16,8 @@ const MAX_REPLICAS: usize = 7;
 const MAX_COVERING_VALUE_COUNT: usize = 256;
 /// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
 const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 1024;
+/// A sample counts toward a replica's distance for between one and two such periods.
+const DISTANCE_PERIOD: Duration = Duration::from_secs(60);
 
 /// What a node knows about one replica.
 #[derive(Debug, Default)]
@@ -37,6 +39,11 @@ pub(super) struct ReplicaProgress {
     unanswered: Option<(u64, Monotonic)>,
     round_trip: Duration,
     min_round_trip: Option<Duration>,
+    /// The lowest samples of the present `DISTANCE_PERIOD` and of the previous one.
+    lowest_samples: [Option<Duration>; 2],
+    period_started_at: Monotonic,
+    /// The lower of `lowest_samples`.
+    distance: Duration,
 }
 
 impl ReplicaProgress {
@@ -77,6 +84,11 @@ impl ReplicaProgress {
         self.round_trip = (previous * 3 + sample.min(previous * 4 + Duration::from_millis(1))) / 4;
         let drifted = self.min_round_trip.map(|it| it + it / MIN_ROUND_TRIP_DRIFT_DIVISOR);
         self.min_round_trip = Some(drifted.unwrap_or(sample).min(sample));
+        if now >= self.period_started_at + DISTANCE_PERIOD {
+            (self.lowest_samples, self.period_started_at) = ([None, self.lowest_samples[0]], now);
+        }
+        self.lowest_samples[0] = Some(self.lowest_samples[0].unwrap_or(sample).min(sample));
+        self.distance = self.lowest_samples.into_iter().flatten().min().unwrap_or(sample);
         self.min_round_trip
     }
 }
@@ -127,6 +139,13 @@ impl TimelineView {
         let round_trips =
             self.replicas.iter().map(|it| Reverse(it.min_round_trip.unwrap_or_default()));
         get_majority_value(round_trips, self.get_majority()).unwrap_or_default().0
+    }
+
+    /// Returns whether a majority has lately answered within `round_trip`. Under load, `get_min_round_trip`
+    /// follows the queues within seconds, and this does not.
+    pub fn is_majority_within(&self, round_trip: Duration) -> bool {
+        self.replicas.iter().filter(|it| it.distance >= round_trip).count()
+            <= self.replicas.len().saturating_sub(self.get_majority())
     }
 
     /// Returns whether a majority has reported `batch` or the own batch `own_number`.
@@ -231,4 +250,28 @@ pub(super) fn get_majority_value<T: Copy + Default + Ord>(
     let count = sorted.iter_mut().zip(values).map(|(slot, value)| *slot = value).count();
     sorted[..count].sort_unstable();
     count.checked_sub(majority).map(|index| sorted[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tell_queueing_from_distance() {
+        let mut view = TimelineView::default();
+        view.start_generation(&TimelineConfig { replicas: vec![NodeId(1)], ..<_>::default() });
+        let (mut now, mut number) = (Monotonic::ZERO, 0);
+        for (round_trip_ms, duration_secs, is_near) in
+            [(1, 1, true), (8, 100, true), (4, 1, true), (20, 60, true), (20, 70, false)]
+        {
+            let end = now + Duration::from_secs(duration_secs);
+            while now < end {
+                number += 1;
+                view.replicas[0].record_request(now, number, Timestamp::MIN);
+                now += Duration::from_millis(round_trip_ms);
+                view.replicas[0].record_round_trip(now, number);
+            }
+            assert_eq!(view.is_majority_within(Duration::from_millis(5)), is_near, "now={now:?}");
+        }
+    }
 }

@@ -270,7 +270,7 @@ impl TimelineClient {
     }
 
     pub(crate) fn is_distant(&self) -> bool {
-        self.view.get_min_round_trip() >= DISTANT_ROUND_TRIP
+        !self.view.is_majority_within(DISTANT_ROUND_TRIP)
     }
 
     /// Returns whether a batch is witnessed. Before that, `current_timestamp` is far in the past.
