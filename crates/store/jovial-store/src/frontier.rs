@@ -65,6 +65,11 @@ impl FrontierDriver {
     fn send_due_frames(&mut self, member: &Member) -> Monotonic {
         let (mut events, mut frames) = (Vec::new(), Vec::new());
         member.frontier_events.take_all(&mut events);
+        for event in &events {
+            if let FrontierEvent::Update(update) = event {
+                self.publisher.prefetch_update(update);
+            }
+        }
         events.into_iter().for_each(|event| self.handle_event(event));
         self.resume_drained_connections();
         let now = member.clock.read_monotonic();

@@ -114,6 +114,13 @@ impl Publisher {
         self.demand.take_demand()
     }
 
+    /// Loads what `apply_update` will read into the CPU's cache. Calls for many updates overlap their misses.
+    pub fn prefetch_update(&self, update: &FrontierUpdate) {
+        if let Some(partition) = self.partitions.get(&update.partition) {
+            partition.prefetch_collections(update.committed_tables.iter().copied());
+        }
+    }
+
     pub fn apply_update(&mut self, update: FrontierUpdate) {
         let id = update.partition;
         let Some(partition) = self.partitions.get_mut(&id) else { return };
@@ -180,6 +187,9 @@ impl Publisher {
             self.remove_cursors(cursors.insert(id, index).map(|earlier| (id, earlier)));
         }
         let cursors = Vec::from_iter(cursors);
+        for (id, _) in &cursors {
+            get_partition(&mut self.partitions, *id).apply_queued_changes();
+        }
         let subscriber = Subscriber {
             urgent_cursors: Vec::new(),
             needs_full_frame: true,
@@ -276,6 +286,7 @@ impl Publisher {
         let interval = PACED_FRAME_SPACING * self.subscribers.len() as u32;
         let interval = interval.clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
         self.next_paced_round_at = now + interval;
+        self.partitions.values_mut().for_each(PublishedPartition::apply_queued_changes);
         for subscriber in self.subscribers.values_mut() {
             subscriber.begin_paced_round(now, interval, &self.partitions);
             self.is_round_due |= subscriber.is_due && !subscriber.is_congested;

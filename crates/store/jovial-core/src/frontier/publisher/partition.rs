@@ -2,8 +2,12 @@
 //!
 //! An update costs one lookup for each change, whatever the number of subscribers. A frame costs one
 //! bit test for each change that any of them watches.
+//!
+//! Most lookups miss the CPU's cache. So the changes, which only paced frames need, are *queued* until
+//! the next paced round, and their lookups then overlap.
 
 use std::cmp::Reverse;
+use std::hint::black_box;
 
 use jovial_proto::CollectionTimes;
 use jovial_proto::frontier::PartitionFrontier;
@@ -16,6 +20,9 @@ use super::cursor::Cursor;
 use super::cursor_set::{CursorIndex, CursorSet};
 use crate::Caller;
 use crate::frontier::{FrontierChange, FrontierUpdate};
+
+/// With this many queued changes, a partition applies them before the next paced round.
+const MAX_QUEUED_CHANGE_COUNT: usize = 256;
 
 #[derive(Debug, Default)]
 struct ServedCollection {
@@ -30,7 +37,11 @@ struct ServedCollection {
 pub struct PublishedPartition {
     /// The number of applied updates. The first is a snapshot, so a new cursor cannot read `log`.
     revision: u64,
+    /// That of the latest update whose changes are not queued. A subscriber that presents it lacks none before it.
     version: u64,
+    queued_uppers: Vec<(CollectionId, Timestamp)>,
+    /// That of the latest update.
+    queued_version: u64,
     table_upper: Timestamp,
     lagging_tables: Vec<(CollectionId, Timestamp)>,
     collections: FxHashMap<CollectionId, ServedCollection>,
@@ -86,7 +97,7 @@ impl PublishedPartition {
         if self.revision == 0 && !update.is_snapshot {
             return;
         }
-        (self.revision, self.version) = (self.revision + 1, update.version);
+        (self.revision, self.queued_version) = (self.revision + 1, update.version);
         (self.table_upper, self.lagging_tables) = (update.table_upper, update.lagging_tables);
         if let Some(sinces) = update.sinces {
             self.sinces = Some((self.revision, sinces));
@@ -95,11 +106,23 @@ impl PublishedPartition {
         if update.is_snapshot {
             self.collections =
                 FxHashMap::with_capacity_and_hasher(update.changes.len(), Default::default());
+            self.queued_uppers.clear();
             self.log.restart();
             urgent.insert_all(&self.paced_cursors);
         }
         for (id, change) in update.changes {
-            self.apply_change(id, change);
+            match change {
+                FrontierChange::SourceUpper(upper) if !update.is_snapshot => {
+                    self.queued_uppers.push((id, upper))
+                }
+                _ => {
+                    self.apply_queued_changes();
+                    self.apply_change(id, change)
+                }
+            }
+        }
+        if !(1..MAX_QUEUED_CHANGE_COUNT).contains(&self.queued_uppers.len()) {
+            self.apply_queued_changes();
         }
         if !self.paced_cursors.is_empty() {
             let tables = update.committed_tables.iter().filter_map(|id| self.collections.get(id));
@@ -107,6 +130,26 @@ impl PublishedPartition {
         }
         let handle_removed = |index| handle_urgent(self.cursors[index].subscriber, index);
         self.paced_cursors.remove_all(&urgent, handle_removed);
+    }
+
+    /// Loads the entries of `collections` into the CPU's cache.
+    pub fn prefetch_collections(&self, collections: impl Iterator<Item = CollectionId>) {
+        for id in collections {
+            black_box(self.collections.get(&id).map(|it| (it.version, it.watchers.contains(0))));
+        }
+    }
+
+    pub fn apply_queued_changes(&mut self) {
+        self.version = self.queued_version;
+        if self.queued_uppers.is_empty() {
+            return;
+        }
+        let mut uppers = std::mem::take(&mut self.queued_uppers);
+        self.prefetch_collections(uppers.iter().map(|(source, _)| *source));
+        for (source, upper) in uppers.drain(..) {
+            self.apply_change(source, FrontierChange::SourceUpper(upper));
+        }
+        (self.revision, self.queued_uppers) = (self.revision + 1, uppers);
     }
 
     fn apply_change(&mut self, collection: CollectionId, change: FrontierChange) {

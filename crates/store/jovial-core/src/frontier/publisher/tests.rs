@@ -276,3 +276,15 @@ fn continue_the_retained_partitions_of_a_replaced_stream() {
     assert_eq!(replace_stream(4, Vec::new(), vec![OTHER_PARTITION]), Ok(Vec::new()));
     assert!(matches!(replace_stream(6, Vec::new(), Vec::new()), Err(Rejection::NotReady { .. })));
 }
+
+#[test]
+fn withhold_the_version_of_queued_source_uppers() {
+    let (mut publisher, _) = create_publisher(0);
+    advance(&mut publisher, 11, &[(SOURCE, FrontierChange::SourceUpper(Timestamp(6)))]);
+    commit_table(&mut publisher, 12, TABLE);
+    let mut describe_frame = |now_ms| {
+        let frontier = poll_frame(&mut publisher, now_ms).unwrap().partitions.remove(0);
+        (frontier.table_upper.0, frontier.version, frontier.source_uppers.len())
+    };
+    assert_eq!([describe_frame(1), describe_frame(50)], [(12, 10, 0), (12, 12, 1)]);
+}
