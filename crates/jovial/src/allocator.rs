@@ -4,6 +4,8 @@
 //! for milliseconds. That was three quarters of the data thread's stalls while its heap grew. See
 //! journal/isolation.md.
 
+mod thread_cache;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
 use std::fs::File;
@@ -15,7 +17,8 @@ use std::time::Duration;
 
 use jovial_store::{MemoryUsage, get_memory_usage};
 use libmimalloc_sys::{mi_collect, mi_is_in_heap_region, mi_option_set_default, mi_option_t};
-use mimalloc::MiMalloc;
+
+use self::thread_cache::{CachedMiMalloc, enable_thread_caches, move_block};
 
 #[global_allocator]
 static ALLOCATOR: ProcessAllocator = ProcessAllocator;
@@ -73,7 +76,7 @@ macro_rules! call_allocator {
     ($is_system:expr, $method:ident($($argument:ident),+)) => {
         // SAFETY: the caller's contract is that of both allocators.
         unsafe {
-            if $is_system { System.$method($($argument),+) } else { MiMalloc.$method($($argument),+) }
+            if $is_system { System.$method($($argument),+) } else { CachedMiMalloc.$method($($argument),+) }
         }
     };
 }
@@ -93,15 +96,8 @@ unsafe impl GlobalAlloc for ProcessAllocator {
         if is_system == is_system_size(new_size) {
             return call_allocator!(is_system, realloc(block, layout, new_size));
         }
-        // SAFETY: the caller guarantees that `new_size` makes a valid layout, and that `block` has `layout`.
-        unsafe {
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-            if !new_block.is_null() {
-                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                self.dealloc(block, layout);
-            }
-            new_block
-        }
+        // SAFETY: the caller's contract is the same.
+        unsafe { move_block(self, block, layout, new_size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -121,6 +117,7 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
         return Ok(());
     }
     set_purge_delay_ms(HUGE_PAGE_PURGE_DELAY_MS);
+    enable_thread_caches();
     let keep_headroom = || {
         // Without an idle core, the headroom only takes CPU time from requests.
         // SAFETY: the call takes no pointer. On Linux it affects no other thread.

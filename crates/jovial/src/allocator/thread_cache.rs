@@ -3,9 +3,6 @@
 //! mimalloc hands out all other free blocks of a page before one that was just freed, and reads each
 //! to find the next. In a node that handles thousands of short-lived messages between long-lived
 //! log entries, most allocations then miss the cache. See journal/cpu-costs.md.
-//!
-//! It saved only 3% of the data thread, so it is not built. To try it, make it a module of
-//! `crates/jovial/src/allocator.rs`, use `CachedMiMalloc` for `MiMalloc`, and call `enable_thread_caches`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -99,7 +96,7 @@ pub fn enable_thread_caches() {
 }
 
 /// Reallocates `block` by copying it. Its contract is that of [`GlobalAlloc::realloc`].
-unsafe fn move_block(
+pub unsafe fn move_block(
     allocator: &impl GlobalAlloc,
     block: *mut u8,
     layout: Layout,
