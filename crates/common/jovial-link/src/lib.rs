@@ -8,6 +8,7 @@ mod chunk_queue;
 mod credit_window;
 mod failure_detector;
 mod fair_queue;
+mod keepalive;
 mod scheduler;
 
 pub use batching::{BatchPolicy, LoadMeter, MAX_ROUND_INTERVAL, MIN_PAUSE, ThreadTimes};
@@ -15,4 +16,5 @@ pub use chunk_queue::{ChunkQueue, Divisible};
 pub use credit_window::{CreditWindow, MAX_SMALL_MESSAGE_BYTES};
 pub use failure_detector::{FailureDetector, RunningClock};
 pub use fair_queue::FairQueue;
+pub use keepalive::{KEEPALIVE_INTERVAL, Keepalive};
 pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteClass};

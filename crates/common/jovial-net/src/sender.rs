@@ -117,6 +117,11 @@ impl FrameSender {
         state.buffer.len()
     }
 
+    /// Returns the number of frames that were ever queued, modulo 2^32.
+    pub fn frame_count(&self) -> u32 {
+        self.shared().state.lock().next_frame_index
+    }
+
     /// Returns the bytes that the socket has not taken yet.
     pub fn queued_bytes(&self) -> usize {
         self.shared().state.lock().buffer.len()

@@ -10,27 +10,21 @@
 //! stays in use while new ones are dialled, and whichever answers first wins.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use jovial_core::{Input, PeerMessage, PlaneKind};
-use jovial_link::WriteClass;
+use jovial_link::{KEEPALIVE_INTERVAL, Keepalive, WriteClass};
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
-use jovial_types::{ErrorKind, NodeId};
+use jovial_types::{ClusterVersion, ErrorKind, NodeId};
 use rustc_hash::FxHashMap;
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{Interval, MissedTickBehavior, timeout};
 
 use crate::member::Member;
 use crate::offload::run_offloadable;
 use crate::plane::{Event, PlaneMailboxes};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
-/// A connection is silent after this many keepalive intervals without a byte. Counting intervals
-/// instead of time keeps a pause of this process from counting against the peer.
-const SILENT_INTERVAL_COUNT: u32 = 3;
-/// A connection is closed after this many.
-const DEAD_INTERVAL_COUNT: u32 = 25;
 /// After this long another dial may start, so that a healed network is noticed soon.
 const SLOW_DIAL_DURATION: Duration = Duration::from_secs(1);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -249,11 +243,14 @@ async fn serve_connection(
 ) {
     static NEXT_ID: AtomicU64 = AtomicU64::new(0);
     let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+    let keepalive =
+        Keepalive::new(connection.remote().version.max_cluster_version >= ClusterVersion::V6);
     let (reader, sender) = connection.split(usize::MAX);
     let report = |change| mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
     report(LinkChange::Opened { id, sender: sender.clone(), is_outgoing });
     let report_silence = |is_silent| report(LinkChange::SilenceChanged { id, is_silent });
-    let Err(error) = receive_messages(reader, &sender, peer, &mailboxes, report_silence).await;
+    let Err(error) =
+        receive_messages((reader, keepalive), &sender, peer, &mailboxes, report_silence).await;
     if error.kind() == std::io::ErrorKind::InvalidData {
         tracing::warn!(%peer, %error, "closing a link");
     }
@@ -261,25 +258,35 @@ async fn serve_connection(
     report(LinkChange::Closed { id });
 }
 
+/// The ticks of all connections coincide, so that they share a wake-up.
+fn start_keepalive_ticks() -> Interval {
+    static FIRST_TICK: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let elapsed_count = FIRST_TICK.elapsed().div_duration_f64(KEEPALIVE_INTERVAL) as u32;
+    let start = *FIRST_TICK + KEEPALIVE_INTERVAL * (elapsed_count + 1);
+    let mut ticks = tokio::time::interval_at(start.into(), KEEPALIVE_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
+}
+
 async fn receive_messages(
-    mut reader: FrameReader,
+    (mut reader, mut keepalive): (FrameReader, Keepalive),
     sender: &FrameSender,
     from: NodeId,
     mailboxes: &PlaneMailboxes,
     report_silence: impl Fn(bool),
 ) -> std::io::Result<std::convert::Infallible> {
-    let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
-    keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut silent_interval_count = 0;
+    let mut ticks = start_keepalive_ticks();
     loop {
         tokio::select! {
             biased;
             result = reader.fill_buffer() => {
                 result?;
-                if std::mem::take(&mut silent_interval_count) > SILENT_INTERVAL_COUNT {
+                if keepalive.is_silent() {
                     report_silence(false);
                 }
+                let mut has_message = false;
                 while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
+                    has_message |= frame.is_some();
                     if let Some((plane, mut message)) = frame {
                         if plane == PlaneKind::Data {
                             message.validate_partition_entries();
@@ -287,16 +294,19 @@ async fn receive_messages(
                         mailboxes.send_input(plane, Input::Peer { from, message });
                     }
                 }
+                keepalive.record_input(sender.frame_count(), has_message || reader.buffered_bytes() > 0);
             }
-            _ = keepalive.tick() => {
-                silent_interval_count += 1;
-                if silent_interval_count > DEAD_INTERVAL_COUNT || sender.queued_bytes() > MAX_QUEUED_BYTES {
+            _ = ticks.tick() => {
+                let should_send = keepalive.tick(sender.frame_count());
+                if keepalive.is_dead() || sender.is_closed() || sender.queued_bytes() > MAX_QUEUED_BYTES {
                     return Err(std::io::ErrorKind::TimedOut.into());
                 }
-                if silent_interval_count > SILENT_INTERVAL_COUNT {
+                if keepalive.is_silent() {
                     report_silence(true);
                 }
-                sender.send::<PeerFrame>(&None)?;
+                if should_send {
+                    sender.send::<PeerFrame>(&None)?;
+                }
             }
         }
     }
