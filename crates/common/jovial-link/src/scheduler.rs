@@ -11,8 +11,10 @@ use std::time::Duration;
 pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(50);
 /// A deferred write may be this early, in order to share a wake-up.
 const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
-/// The longest wait of a gathered write.
-const MAX_GATHER_DELAY: Duration = Duration::from_millis(10);
+/// The wait of a gathered write without pressure.
+const MIN_GATHER_DELAY: Duration = Duration::from_millis(10);
+/// Under pressure, the replies to requests that were sent together spread over this many batches.
+const BATCHES_PER_GATHER: u32 = 4;
 
 /// How long a message may wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +24,7 @@ pub enum WriteClass {
     /// It leaves with all others of its class, at most once in an interval.
     Batched,
     /// More messages will follow it soon. It leaves with another write, or with all others of its class
-    /// within 10 ms.
+    /// within 10 ms, or four intervals if that is longer.
     Gathered,
     /// It waits up to [`MAX_WRITE_DELAY`] for another write.
     Deferrable,
@@ -34,6 +36,7 @@ pub struct LinkScheduler<K> {
     urgent: BTreeSet<K>,
     batched: BTreeSet<K>,
     next_batch_at: Duration,
+    batch_interval: Duration,
     gathered: BTreeSet<K>,
     gathered_until: Duration,
     /// The deadline of each connection that has only deferrable messages.
@@ -44,8 +47,17 @@ pub struct LinkScheduler<K> {
 impl<K> Default for LinkScheduler<K> {
     fn default() -> Self {
         let (urgent, batched, gathered, deferred, by_deadline) = Default::default();
-        let (next_batch_at, gathered_until) = Default::default();
-        Self { urgent, batched, next_batch_at, gathered, gathered_until, deferred, by_deadline }
+        let (next_batch_at, batch_interval, gathered_until) = Default::default();
+        Self {
+            urgent,
+            batched,
+            next_batch_at,
+            batch_interval,
+            gathered,
+            gathered_until,
+            deferred,
+            by_deadline,
+        }
     }
 }
 
@@ -61,7 +73,9 @@ impl<K: Copy + Ord> LinkScheduler<K> {
             _ if self.batched.contains(&key) || self.gathered.contains(&key) => return,
             WriteClass::Gathered => {
                 if self.gathered.is_empty() {
-                    self.gathered_until = now + MAX_GATHER_DELAY;
+                    self.gathered_until = now
+                        + (self.batch_interval * BATCHES_PER_GATHER)
+                            .clamp(MIN_GATHER_DELAY, MAX_WRITE_DELAY);
                 }
                 self.gathered.insert(key);
             }
@@ -82,6 +96,7 @@ impl<K: Copy + Ord> LinkScheduler<K> {
     /// Makes the batched writes due, unless the previous ones were released less than their
     /// `interval` ago.
     pub fn release_batch(&mut self, now: Duration, interval: Duration) {
+        self.batch_interval = interval;
         if !self.batched.is_empty() && now >= self.next_batch_at {
             self.urgent.append(&mut self.batched);
             self.next_batch_at = now + interval;
@@ -153,9 +168,12 @@ mod tests {
         }
         scheduler.schedule_write(at(8), 'c', WriteClass::Urgent);
         assert_eq!([scheduler.pop_due(at(8)), scheduler.pop_due(at(8))], [Some('c'), None]);
-        assert_eq!(scheduler.get_deadline(), Some(MAX_GATHER_DELAY));
-        let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(MAX_GATHER_DELAY)));
+        assert_eq!(scheduler.get_deadline(), Some(MIN_GATHER_DELAY));
+        let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(MIN_GATHER_DELAY)));
         assert_eq!((written.as_str(), scheduler.get_deadline()), ("ab", None));
+        scheduler.release_batch(at(20), at(8));
+        scheduler.schedule_write(at(20), 'a', WriteClass::Gathered);
+        assert_eq!(scheduler.get_deadline(), Some(at(52)));
     }
 
     #[test]
