@@ -21,6 +21,9 @@ use crate::{Caller, ConnectionId, Monotonic};
 
 /// After this long without a reply, a gateway with no replica of the partition looks for its leader.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(60);
+/// Under load it waits for this many times the mean latency of the replies, up to `MAX_PROBE_INTERVAL`.
+/// The probes would otherwise outnumber the requests, and delay the replies further.
+const PROBE_LATENCY_FACTOR: u32 = 3;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(100);
 const MAX_POLL_WAIT: Duration = Duration::from_secs(5);
@@ -37,22 +40,33 @@ struct Forwarded {
     deadline: Monotonic,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ForwardedRequests {
     last_request_id: u64,
     pending: FxHashMap<u64, Forwarded>,
     /// The leaders that each connection has asked for a reservation.
     reserving: BTreeMap<ConnectionId, BTreeSet<NodeId>>,
+    /// Of the latest few dozen mutations.
+    mean_latency: Duration,
 }
 
 impl ForwardedRequests {
     /// `seed` must differ at every start of the process, so that no reply matches a later request.
     pub fn new(seed: u64) -> Self {
-        Self { last_request_id: seed, pending: FxHashMap::default(), reserving: BTreeMap::new() }
+        Self { last_request_id: seed, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.mean_latency = (self.mean_latency * 31 + latency.min(MAX_PROBE_INTERVAL)) / 32;
+    }
+
+    /// Returns how long the present load may delay a reply.
+    fn get_load_delay(&self) -> Duration {
+        (self.mean_latency * PROBE_LATENCY_FACTOR).min(MAX_PROBE_INTERVAL)
     }
 }
 
@@ -180,10 +194,14 @@ impl DataPlane {
         request_id: u64,
         result: Result<DataResponse, Rejection>,
     ) {
-        let Some(Forwarded { caller, partition, .. }) = self.forwarded.pending.remove(&request_id)
+        let Some(Forwarded { caller, partition, sent_at, .. }) =
+            self.forwarded.pending.remove(&request_id)
         else {
             return;
         };
+        if matches!(result, Ok(DataResponse::Outcome(_) | DataResponse::Outcomes(_))) {
+            self.forwarded.record_latency(now - sent_at);
+        }
         if let Err(Rejection::NotLeader { leader, .. }) = result {
             self.router.handle_not_leader(partition, leader, self.replicas.get_leader(partition));
             self.probe_partition(now, partition);
@@ -209,7 +227,8 @@ impl DataPlane {
     /// Answers the requests whose leader is replaced or unreachable, or whose reply is overdue.
     pub(super) fn check_forwarded_requests(&mut self, now: Monotonic) {
         let (mut leaders, mut probed) = (FxHashMap::default(), BTreeSet::new());
-        let mut pending = std::mem::take(&mut self.forwarded.pending);
+        let (mut pending, load_delay) =
+            (std::mem::take(&mut self.forwarded.pending), self.forwarded.get_load_delay());
         pending.retain(|_, request| {
             let Forwarded { caller, partition, sent_at, .. } = *request;
             let leader =
@@ -224,8 +243,9 @@ impl DataPlane {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;
             }
-            if now >= request.probe_at
+            if now >= request.probe_at.max(sent_at + load_delay)
                 && !request.is_for_follower
+                && !self.router.has_answered_since(partition, now.saturating_sub(load_delay))
                 && self.replicas.get_leader(partition).is_none()
             {
                 request.probe_at = now + (now - sent_at).min(MAX_PROBE_INTERVAL);

@@ -57,6 +57,12 @@ impl Router {
         unanswered_since.is_some_and(|since| now >= since + self.get_election_timeout())
     }
 
+    /// Returns whether the latest probe of `partition` was sent after `time`, and has been answered.
+    pub fn has_answered_since(&self, partition: GroupId, time: Monotonic) -> bool {
+        let route = self.routes.get(&partition);
+        route.is_some_and(|it| it.unanswered_since.is_none() && it.last_probe_at > Some(time))
+    }
+
     /// Lists the partitions with held requests.
     pub fn list_awaited_partitions(&self) -> BTreeSet<GroupId> {
         self.held_requests.keys().chain(self.held_forwards.keys()).copied().collect()
