@@ -4,6 +4,9 @@
 //! take effect in order. Only a checkpoint is durable: after a restart the engine has exactly the
 //! data that preceded the latest durable checkpoint, and the Raft log replays the rest.
 
+use std::fmt;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,52 @@ pub struct Checkpoint {
     pub metadata: Bytes,
     /// The encoded state machine.
     pub state: Bytes,
+}
+
+type CompleteState = dyn Fn(&[u8]) -> Bytes + Send + Sync;
+
+/// Adds to an encoded state what would take a plane too long to encode.
+#[derive(Clone)]
+pub struct StateCompletion {
+    /// An estimate of what it adds.
+    pub byte_count: usize,
+    complete_state: Arc<CompleteState>,
+}
+
+impl StateCompletion {
+    pub fn new(
+        byte_count: usize,
+        complete_state: impl Fn(&[u8]) -> Bytes + Send + Sync + 'static,
+    ) -> Self {
+        Self { byte_count, complete_state: Arc::new(complete_state) }
+    }
+}
+
+impl fmt::Debug for StateCompletion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "StateCompletion({} bytes)", self.byte_count)
+    }
+}
+
+/// A checkpoint whose state the engine completes on a thread of its own.
+#[derive(Clone, Debug)]
+pub struct PartialCheckpoint {
+    pub checkpoint: Checkpoint,
+    /// `None` if the state is complete.
+    pub completion: Option<StateCompletion>,
+}
+
+impl PartialCheckpoint {
+    pub fn complete_state(self) -> Checkpoint {
+        let Some(completion) = self.completion else { return self.checkpoint };
+        Checkpoint { state: (completion.complete_state)(&self.checkpoint.state), ..self.checkpoint }
+    }
+}
+
+impl From<Checkpoint> for PartialCheckpoint {
+    fn from(checkpoint: Checkpoint) -> Self {
+        Self { checkpoint, completion: None }
+    }
 }
 
 /// Rows that are stored but belong to no collection yet.
@@ -73,6 +122,8 @@ pub enum StorageCommand {
     },
     /// Makes the checkpoint and all preceding commands durable, atomically.
     Checkpoint(Checkpoint),
+    /// Like a `Checkpoint` with the completed state.
+    PartialCheckpoint(Box<PartialCheckpoint>),
     /// Streams the latest durable checkpoint, with its data, to node `to`.
     SendSnapshot {
         to: NodeId,

@@ -252,7 +252,11 @@ impl Engine {
             StorageCommand::AdvanceSinces(sinces) => state.advance_sinces(&sinces),
             StorageCommand::DropCollection { collection } => state.drop_collection(collection),
             StorageCommand::Checkpoint(checkpoint) => {
-                state.freeze(checkpoint);
+                state.freeze(checkpoint.into());
+                self.shared.schedule_flush(&group, &mut state);
+            }
+            StorageCommand::PartialCheckpoint(checkpoint) => {
+                state.freeze(*checkpoint);
                 self.shared.schedule_flush(&group, &mut state);
             }
         }

@@ -104,6 +104,7 @@ impl<'a> Flush<'a> {
         batches.extend(file.map(|file| Batch::new(file, false)));
 
         let PendingCheckpoint { sequence, checkpoint, sinces } = pending;
+        let checkpoint = checkpoint.complete_state();
         let index = checkpoint.index;
         let version = Version { checkpoint: Some(checkpoint), sinces, batches };
         if let Some(mut state) = self.commit_version(version)? {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use jovial_core::storage::{Checkpoint, SnapshotId, StorageEvent};
+use jovial_core::storage::{Checkpoint, PartialCheckpoint, SnapshotId, StorageEvent};
 use jovial_types::{CollectionId, GroupId, Rows, Timestamp};
 use parking_lot::Mutex;
 
@@ -36,7 +36,7 @@ pub(crate) struct Group {
 pub(crate) struct PendingCheckpoint {
     /// Distinguishes checkpoints with the same index.
     pub sequence: u64,
-    pub checkpoint: Checkpoint,
+    pub checkpoint: PartialCheckpoint,
     pub sinces: Arc<Sinces>,
 }
 
@@ -119,7 +119,7 @@ impl GroupState {
         self.active.drop_owner(Owner::Collection(collection));
     }
 
-    pub fn freeze(&mut self, checkpoint: Checkpoint) {
+    pub fn freeze(&mut self, checkpoint: PartialCheckpoint) {
         if !self.active.is_empty() {
             self.frozen.push(Arc::new(self.active.take()));
         }

@@ -147,6 +147,9 @@ impl Engine {
                 data.writes.remove(&collection);
                 data.sinces.remove(&collection);
             }
+            StorageCommand::PartialCheckpoint(_) => {
+                unreachable!("no simulated partition has that many holds")
+            }
             StorageCommand::Checkpoint(_) if data.is_corrupt && !data.is_replaying => {}
             StorageCommand::Checkpoint(checkpoint) => {
                 let event = StorageEvent::CheckpointDurable { group, index: checkpoint.index };

@@ -18,7 +18,7 @@ use crate::control::ControlLink;
 use crate::gateway::LeaderAdmission;
 use crate::partition::{Applied, Command, Effect, Entry, TransactionId};
 use crate::replica::Position;
-use crate::storage::StorageCommand;
+use crate::storage::{StateCompletion, StorageCommand};
 use crate::{Now, Output};
 
 /// Below this size of entries, waking other threads takes about as long as it saves.
@@ -34,7 +34,7 @@ pub struct ApplyJob {
     pub entries: Vec<(Position, Bytes)>,
     /// The index of a checkpoint that follows `entries`.
     pub checkpoint_index: Option<u64>,
-    checkpoint: Bytes,
+    checkpoint: (Bytes, Option<StateCompletion>),
     outbox: Outbox,
     storage_commands: Vec<StorageCommand>,
     shared_results: Vec<SharedResult>,
@@ -78,7 +78,7 @@ impl ApplyJob {
             self.apply_entry((group, position), &data, replica, shared);
         }
         if self.checkpoint_index.is_some() {
-            self.checkpoint = replica.state.encode_for(shared.link.cluster_version());
+            self.checkpoint = replica.state.encode_partially(shared.link.cluster_version());
         }
     }
 
@@ -162,7 +162,7 @@ impl DataPlane {
                 outputs.push(Output::StorageBatch { group, commands: job.storage_commands });
             }
             if let Some(index) = job.checkpoint_index {
-                self.replicas.checkpoint(group, index, job.checkpoint, outputs);
+                self.replicas.checkpoint_partially(group, index, job.checkpoint, outputs);
             }
         }
     }

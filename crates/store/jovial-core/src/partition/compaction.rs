@@ -143,6 +143,10 @@ impl Partition {
         lowest.into_iter().filter_map(|(id, hold)| Some((id, hold?.1))).collect()
     }
 
+    pub fn hold_set_count(&self) -> usize {
+        self.holds.set_count()
+    }
+
     /// Iterates, in no order, over the collections whose since every round should advance.
     pub fn iter_active(&self) -> impl Iterator<Item = CollectionId> {
         self.index.active.iter().chain(&self.index.dropped).copied()

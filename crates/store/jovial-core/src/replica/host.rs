@@ -22,7 +22,7 @@ use super::retention::{LogErasure, limit_log_memory};
 use super::sync_queue::SyncQueue;
 use super::timing::{CONTROL_TIMING, DATA_TIMING, TICK};
 use crate::routing::Congestion;
-use crate::storage::{DiskLevel, StorageCommand, StorageEvent};
+use crate::storage::{DiskLevel, PartialCheckpoint, StateCompletion, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
 
 /// The replicas, and those among them that have work for the next poll.
@@ -580,10 +580,30 @@ impl ReplicaHost {
         state: Bytes,
         outputs: &mut Vec<Output>,
     ) {
-        if let Some(replica) = self.replicas.by_group.get_mut(&group) {
-            let command = StorageCommand::Checkpoint(replica.create_checkpoint(index, state));
-            outputs.push(Output::Storage { group, command });
-        }
+        self.checkpoint_partially(group, index, (state, None), outputs);
+    }
+
+    /// Like `checkpoint`, for a `state` that may need a `completion`.
+    pub fn checkpoint_partially(
+        &mut self,
+        group: GroupId,
+        index: u64,
+        (state, completion): (Bytes, Option<StateCompletion>),
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(replica) = self.replicas.by_group.get_mut(&group) else { return };
+        let checkpoint = replica.create_checkpoint(index, state);
+        let command = match &completion {
+            Some(StateCompletion { byte_count, .. }) => {
+                replica.raft.core.checkpoints.state_bytes += byte_count;
+                StorageCommand::PartialCheckpoint(Box::new(PartialCheckpoint {
+                    checkpoint,
+                    completion,
+                }))
+            }
+            None => StorageCommand::Checkpoint(checkpoint),
+        };
+        outputs.push(Output::Storage { group, command });
     }
 
     fn tick(&mut self) {

@@ -111,6 +111,19 @@ fn keep_a_checkpoint_that_arrives_during_a_flush() {
 }
 
 #[test]
+fn complete_a_partial_checkpoint_in_the_flush() {
+    use jovial_core::storage::{PartialCheckpoint, StateCompletion};
+    let node = TestEngine::new();
+    let completion = StateCompletion::new(0, |state| [state, b"holds"].concat().into());
+    let partial =
+        PartialCheckpoint { checkpoint: create_checkpoint(1), completion: Some(completion) };
+    node.execute(StorageCommand::PartialCheckpoint(Box::new(partial)));
+    node.run_flushes();
+    let restarted = TestEngine::open(node.disk.restart_process(), get_default_tuning()).unwrap();
+    assert!(restarted.recovered.unwrap().state.ends_with(b"holds"));
+}
+
+#[test]
 fn discard_a_flush_whose_group_is_replaced_meanwhile() {
     let row_counts = count_rows_after_race(|node| {
         node.execute(StorageCommand::DestroyGroup);

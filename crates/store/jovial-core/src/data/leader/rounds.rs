@@ -13,8 +13,9 @@ use crate::partition::{Command, Partition};
 
 /// The number of collections that a round has whether or not they are active.
 const SWEEP_COLLECTION_COUNT: usize = 256;
-/// A batch reads about this many holds, in half a millisecond.
-const BATCH_HOLD_COUNT: usize = 65_536;
+/// A batch searches each hold set for each collection. This many searches take a few milliseconds if
+/// they miss the CPU's cache.
+const BATCH_SEARCH_COUNT: usize = 65_536;
 const MAX_BATCH_COLLECTION_COUNT: usize = 2048;
 /// A watch's replica asks for all sinces after each round. One request may be late or lost.
 const WATCHED_ROUND_COUNT: u8 = 2;
@@ -51,9 +52,8 @@ impl CompactionRounds {
         self.sweep_index = (self.sweep_index + sweep_count) % total_count.max(1);
         round.sort_by(|left, right| right.cmp(left));
         round.dedup();
-        let holds_per_collection = partition.count_all_holds() / total_count.max(1);
-        self.batch_size =
-            (BATCH_HOLD_COUNT / holds_per_collection.max(1)).clamp(1, MAX_BATCH_COLLECTION_COUNT);
+        self.batch_size = (BATCH_SEARCH_COUNT / partition.hold_set_count().max(1))
+            .clamp(1, MAX_BATCH_COLLECTION_COUNT);
         (self.remaining, self.has_proposed_batch) = (Some(round), false);
     }
 

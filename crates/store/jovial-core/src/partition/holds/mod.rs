@@ -7,6 +7,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use jovial_proto::CollectionTimes;
 use jovial_proto::data::{GapProtection, HoldDescription, HoldPage, LagDeclaration};
@@ -31,9 +32,10 @@ pub enum Durability {
     Unlogged,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// A clone shares each set until that changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HoldTable {
-    sets: BTreeMap<HoldSetId, HoldSet>,
+    sets: BTreeMap<HoldSetId, Arc<HoldSet>>,
 }
 
 /// Returns `collections` in the form that [`iter_matches`] takes.
@@ -55,7 +57,8 @@ impl HoldTable {
         gap_protection: GapProtection,
     ) {
         if !sinces.is_empty() {
-            let set = self.sets.entry(id).or_insert(HoldSet::new(acquired_at, gap_protection));
+            let create_set = || HoldSet::new(acquired_at, gap_protection).into();
+            let set = Arc::make_mut(self.sets.entry(id).or_insert_with(create_set));
             set.gap_protection = set.gap_protection.max(gap_protection);
             set.add_holds(sinces);
         }
@@ -70,7 +73,7 @@ impl HoldTable {
         can_raise: impl Fn(CollectionId, Timestamp) -> bool,
     ) -> Vec<CollectionId> {
         match self.sets.get_mut(&id) {
-            Some(set) => set.downgrade_holds(sinces, durability, can_raise),
+            Some(set) => Arc::make_mut(set).downgrade_holds(sinces, durability, can_raise),
             None => sinces.iter().map(|(collection, _)| *collection).collect(),
         }
     }
@@ -83,7 +86,7 @@ impl HoldTable {
         can_trail: impl Fn(CollectionId) -> bool,
     ) {
         if let Some(set) = self.sets.get_mut(&id) {
-            set.declare_lags(declaration, can_trail);
+            Arc::make_mut(set).declare_lags(declaration, can_trail);
         }
     }
 
@@ -97,18 +100,19 @@ impl HoldTable {
         exceptions: &CollectionTimes,
     ) -> bool {
         let set = self.sets.get_mut(&id).filter(|set| set.has_declaration(generation));
-        set.map(|set| set.advance_frontier(frontier, exceptions)).is_some()
+        set.map(|set| Arc::make_mut(set).advance_frontier(frontier, exceptions)).is_some()
     }
 
     /// Ends the declaration of each set that holds `collection`, which tells its owner to look it up.
     pub fn end_trailing(&mut self, collection: CollectionId) {
         let holders = self.sets.values_mut().filter(|set| set.find_index(collection).is_some());
-        holders.for_each(HoldSet::end_trailing);
+        holders.map(Arc::make_mut).for_each(HoldSet::end_trailing);
     }
 
     pub fn release_holds(&mut self, id: HoldSetId, collections: &[CollectionId]) {
-        if let Some(set) = self.sets.get_mut(&id) {
-            set.remove_holds(&sort_collections(collections.iter().copied()));
+        let removed = sort_collections(collections.iter().copied());
+        if let Some(set) = self.sets.get_mut(&id).filter(|set| set.holds_any(&removed)) {
+            Arc::make_mut(set).remove_holds(&removed);
             if set.entries().is_empty() {
                 self.sets.remove(&id);
             }
@@ -122,7 +126,9 @@ impl HoldTable {
     pub fn remove_collections<'a>(&mut self, removed: impl IntoIterator<Item = &'a CollectionId>) {
         let removed = sort_collections(removed.into_iter().copied());
         self.sets.retain(|_, set| {
-            set.remove_holds(&removed);
+            if set.holds_any(&removed) {
+                Arc::make_mut(set).remove_holds(&removed);
+            }
             !set.entries().is_empty()
         });
     }
@@ -208,8 +214,15 @@ impl HoldTable {
     }
 
     pub fn count_holds_on(&self, collections: &BTreeSet<CollectionId>) -> usize {
+        if collections.is_empty() {
+            return 0;
+        }
         let collections = sort_collections(collections.iter().copied());
         self.sets.values().map(|set| iter_matches(&collections, set.entries()).count()).sum()
+    }
+
+    pub fn set_count(&self) -> usize {
+        self.sets.len()
     }
 
     pub fn count_holds(&self) -> usize {

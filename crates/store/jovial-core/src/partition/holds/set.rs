@@ -23,7 +23,7 @@ use super::{Durability, HoldSetId};
 /// Marks a hold that does not trail.
 const NO_LAG: u32 = u32::MAX;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Trailing {
     generation: u64,
     /// The entries of the declaration that have yet to arrive.
@@ -46,7 +46,7 @@ impl Trailing {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HoldSet {
     acquired_at: Timestamp,
     /// Never empty. A trailing hold may be above its entry.
@@ -140,11 +140,13 @@ impl HoldSet {
         (self.sinces, self.unlogged) = (merge(Durability::Logged), unlogged);
     }
 
-    /// `removed` is sorted.
+    /// `collections` is sorted.
+    pub fn holds_any(&self, collections: &[(CollectionId, ())]) -> bool {
+        iter_matches(&self.sinces, collections).next().is_some()
+    }
+
+    /// `removed` is sorted, and the set holds one of them.
     pub fn remove_holds(&mut self, removed: &[(CollectionId, ())]) {
-        if iter_matches(&self.sinces, removed).next().is_none() {
-            return;
-        }
         self.end_trailing();
         let mut cursor = MergeCursor::default();
         let mut ids = self.sinces.iter().map(|(id, _)| *id);

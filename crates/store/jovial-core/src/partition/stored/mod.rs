@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use super::{Entry, Partition};
 use crate::control::write_version::encode_stored;
 use crate::replica::PayloadValidator;
+use crate::storage::StateCompletion;
 
 static FORMAT: FormatHistory = FormatHistory::new(
     &[
@@ -35,6 +36,9 @@ static FORMAT: FormatHistory = FormatHistory::new(
     ],
 );
 const DEFAULT_GAP_PROTECTION: FieldRule = FieldRule::Default(&[GapProtection::AboveZero as u8]);
+/// This many holds take about 2 ms to encode.
+const MAX_INLINE_HOLD_COUNT: usize = 100_000;
+const ENCODED_HOLD_BYTES: usize = 7;
 const CURRENT_VERSION: u8 = ClusterVersion::LATEST.to_stored_version();
 
 /// The rules by which an entry is applied. Every replica must get the result that the first one
@@ -127,6 +131,24 @@ impl Entry {
 }
 
 impl Partition {
+    /// Like `encode_for`, but leaves many holds to the completion, which shares their sets.
+    pub fn encode_partially(
+        &mut self,
+        cluster_version: ClusterVersion,
+    ) -> (Bytes, Option<StateCompletion>) {
+        let hold_count = self.holds.count_holds();
+        if hold_count <= MAX_INLINE_HOLD_COUNT {
+            return (self.encode_for(cluster_version), None);
+        }
+        let holds = std::mem::take(&mut self.holds);
+        let partial_state = self.encode_for(ClusterVersion::LATEST);
+        self.holds = holds.clone();
+        let complete_state = move |state: &[u8]| {
+            Self { holds: holds.clone(), ..Self::decode(state) }.encode_for(cluster_version)
+        };
+        (partial_state, Some(StateCompletion::new(hold_count * ENCODED_HOLD_BYTES, complete_state)))
+    }
+
     pub fn encode_for(&self, cluster_version: ClusterVersion) -> Bytes {
         encode_stored((&FORMAT, "State"), &[], cluster_version, self)
     }

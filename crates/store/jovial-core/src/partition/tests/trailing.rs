@@ -108,3 +108,18 @@ fn stop_trailing_on_dropped_source() {
     fixture.mutate(122, advance_holds(2, 3000, &[]));
     assert_eq!(get_holds(&fixture), [2000, 50]);
 }
+
+#[test]
+fn complete_a_partial_checkpoint_with_the_holds_at_its_index() {
+    let mut fixture = create_fixture();
+    let sinces = Vec::from_iter((1000..102_000).map(|id| (CollectionId(id), Timestamp(7))));
+    fixture.partition.holds.acquire_holds((LeaseId(9), 1), &sinces, Timestamp(7), <_>::default());
+    let expected = fixture.partition.encode();
+    let (state, completion) =
+        fixture.partition.encode_partially(jovial_types::ClusterVersion::LATEST);
+    assert!(state.len() < 1000 && fixture.partition.encode() == expected);
+    assert_eq!(fixture.mutate(103, advance_holds(1, 2100, &[])), ACCEPTED);
+    let checkpoint = crate::storage::Checkpoint { state, ..<_>::default() };
+    let partial = crate::storage::PartialCheckpoint { checkpoint, completion };
+    assert!(partial.complete_state().state == expected);
+}
