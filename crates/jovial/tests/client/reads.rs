@@ -513,3 +513,35 @@ async fn split_snapshot_into_ranges_that_together_have_every_row() {
     };
     assert_eq!((lines.len(), lines.iter().map(count_rows).sum()), (3, ROW_COUNT - 1000));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_the_latest_commit_while_and_after_read_replicas_are_added() {
+    const READS_AFTER_ADDITION: usize = 24;
+    let cluster = TestCluster::start(6);
+    let connect = |_| Client::connect(build_config(&cluster));
+    // Each prefers other replicas.
+    let clients = futures::future::try_join_all((0..8).map(connect)).await.unwrap();
+    let lease = clients[0].open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let specs = [CollectionSpec::table("hot/table")];
+    let table = clients[0].create_collections(&specs).await.unwrap().remove(0);
+    // The balancer counts targets, so a few such reads a second make the partition hot.
+    let targets = vec![ReadTarget::all(&table); 2000];
+    let (deadline, mut later_read_count) = (Instant::now() + 2 * TIMEOUT, 0);
+    for (index, client) in (1..).zip(clients.iter().cycle()) {
+        let mut transaction = lease.begin_transaction();
+        transaction.write(&table, b"key", b"", 1);
+        transaction.commit().await.unwrap();
+        let snapshot = client.read(&targets, ReadTime::Latest).await.unwrap();
+        let counts = (0..targets.len()).flat_map(|it| snapshot.rows(it)).map(|row| row.diff);
+        assert_eq!(Vec::from_iter(counts), vec![index; targets.len()]);
+        let topology = client.get_topology().await.unwrap();
+        let read_replicas = &topology.get_group(table.partition()).unwrap().read_replicas;
+        let serving_count = read_replicas.iter().filter(|replica| replica.is_serving).count();
+        later_read_count += usize::from(serving_count == 3);
+        if later_read_count == READS_AFTER_ADDITION {
+            break;
+        }
+        assert!(Instant::now() < deadline, "read_replicas={read_replicas:?}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
