@@ -12,6 +12,7 @@ use std::sync::Arc;
 use jovial_proto::CollectionTimes;
 use jovial_proto::data::{GapProtection, HoldDescription, HoldPage, LagDeclaration};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::merge::MergeCursor;
@@ -20,6 +21,9 @@ use self::set::HoldSet;
 
 /// The number of holds after which a page of a listing ends. It has whole sets.
 const PAGE_HOLD_COUNT: usize = 32_768;
+
+/// A binary search in a set takes about as long as scanning this many of its holds.
+const SCANNED_HOLDS_PER_SEARCH: usize = 8;
 
 /// Identifies a hold set: its owner, and the number that the owner chose.
 pub type HoldSetId = (LeaseId, u64);
@@ -133,19 +137,34 @@ impl HoldTable {
         });
     }
 
-    /// Sets each entry of `lowest`, which is sorted by collection, to the lowest hold on it.
+    /// Sets each entry of `lowest`, whose collections are distinct, to the lowest hold on it.
     pub fn fill_lowest(
         &self,
         lowest: &mut [(CollectionId, Option<(LeaseId, Timestamp)>)],
         durability: Durability,
     ) {
-        let collections = Vec::from_iter(lowest.iter().map(|(collection, _)| (*collection, ())));
+        let collections = Vec::from_iter(lowest.iter().map(|(collection, _)| *collection));
+        let indexes = FxHashMap::from_iter(collections.iter().copied().zip(0_usize..));
         for ((lease, _), set) in &self.sets {
-            for (index, hold_index) in iter_matches(&collections, set.entries()) {
+            let mut record_hold = |index: usize, hold_index| {
                 let (since, current) =
                     (set.get_since(hold_index, durability), &mut lowest[index].1);
                 if current.is_none_or(|(_, current)| since < current) {
                     *current = Some((*lease, since));
+                }
+            };
+            // Unlike those of a merge, these lookups are independent, so their cache misses overlap.
+            if set.entries().len() <= SCANNED_HOLDS_PER_SEARCH * collections.len() {
+                for (hold_index, (collection, _)) in set.entries().iter().enumerate() {
+                    if let Some(index) = indexes.get(collection) {
+                        record_hold(*index, hold_index);
+                    }
+                }
+            } else {
+                for (index, collection) in collections.iter().enumerate() {
+                    if let Some(hold_index) = set.find_index(*collection) {
+                        record_hold(index, hold_index);
+                    }
                 }
             }
         }
