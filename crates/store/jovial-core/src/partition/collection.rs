@@ -73,6 +73,8 @@ pub struct Collection {
     pub is_writer_shared: bool,
     /// The last that an append has set.
     pub revision: u64,
+    /// The lease of `writer_sequence`, from version 5 on. Once it is shared, `writer` has the latest appender.
+    pub opener: Option<LeaseId>,
 }
 
 /// A move of a collection to `destination`.
@@ -117,6 +119,7 @@ impl Collection {
             savepoint_since: None,
             is_writer_shared: false,
             revision: 0,
+            opener: None,
         }
     }
 

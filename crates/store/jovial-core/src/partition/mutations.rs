@@ -222,7 +222,8 @@ impl Partition {
             let state = self.get_writable(*source, CollectionKind::Source)?;
             self.check_condition_target(*source)?;
             // A late send of an attempt that its owner gave up must not fence the owner's next handle.
-            if state.writer.is_some_and(|(_, it)| it == lease) && sequence < state.writer_sequence {
+            let opener = state.opener.or(state.writer.map(|(_, it)| it));
+            if opener == Some(lease) && sequence < state.writer_sequence {
                 return Err(Refusal::Aborted);
             }
             let current_generation = state.generation();
@@ -236,10 +237,12 @@ impl Partition {
             }
         }
         let sequence = if self.rules >= Rules::Version2 { sequence } else { 0 };
+        let opener = (self.rules >= Rules::Version5).then_some(lease);
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
             state.writer = Some((state.get_next_generation(), lease));
             (state.writer_sequence, state.is_writer_shared) = (sequence, false);
+            state.opener = opener;
             (state.generation(), state.source_upper)
         };
         Ok(Outcome::Writers(sources.iter().map(open_writer).collect()))
@@ -260,8 +263,11 @@ impl Partition {
             return Err(refuse(ErrorKind::Conflict, message));
         }
         let state = self.get_checked_mut(source);
-        // The sequence number means nothing for another lease.
-        (state.writer_sequence, state.is_writer_shared) = (0, true);
+        state.is_writer_shared = true;
+        if state.opener.is_none() {
+            // The sequence number means nothing for the lease of the next append.
+            state.writer_sequence = 0;
+        }
         Ok(Outcome::Writers(vec![(generation, state.source_upper)]))
     }
 

@@ -611,6 +611,31 @@ fn late_open_does_not_fence_a_newer_handle_of_its_lease() {
 }
 
 #[test]
+fn late_open_does_not_fence_a_shared_handle_of_its_lease() {
+    let (mut fixture, other_lease) = (Fixture::new(), LeaseId(LEASE.0 + 1));
+    let mutate_as_other = |fixture: &mut Fixture, sequence, mutation| {
+        let mut attempt = create_attempt(sequence);
+        attempt.lease_token.lease = other_lease;
+        fixture.apply(103, Command::Mutate(attempt, mutation))
+    };
+    let open = || Mutation::OpenWriters(vec![(SOURCE, None)]);
+    fixture.mutate(101, open());
+    fixture.mutate(102, Mutation::ShareWriter { source: SOURCE, generation: 1 });
+    assert_eq!(fixture.mutate(99, open()), refused_with(Refusal::Aborted));
+    let append = jovial_proto::data::Append {
+        collection: SOURCE,
+        generation: 1,
+        new_upper: Timestamp(5),
+        ..Default::default()
+    };
+    mutate_as_other(&mut fixture, 1, Mutation::Append(append));
+    assert_eq!(fixture.mutate(100, open()), refused_with(Refusal::Aborted));
+    assert_eq!(fixture.describe(SOURCE).unwrap().writer, Some((1, other_lease)));
+    mutate_as_other(&mut fixture, 2, open());
+    assert_eq!(fixture.describe(SOURCE).unwrap().writer, Some((2, other_lease)));
+}
+
+#[test]
 fn limit_the_size_of_a_stage_unless_its_source_is_derived() {
     let rows = create_rows(&"k".repeat(4 << 20));
     let updates =
