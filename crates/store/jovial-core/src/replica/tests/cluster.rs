@@ -139,6 +139,11 @@ impl Cluster {
         self.nodes.values_mut().for_each(|node| node.host.set_target(GROUP, self.target.clone()));
     }
 
+    pub fn set_learners(&mut self, learners: &[u32]) {
+        self.target.learners = learners.iter().copied().map(NodeId).collect();
+        self.nodes.values_mut().for_each(|node| node.host.set_target(GROUP, self.target.clone()));
+    }
+
     pub fn propose(&mut self, data: &'static str) {
         let leader = self.find_leader().unwrap();
         self.get_node(leader).host.propose(GROUP, data.into()).unwrap();

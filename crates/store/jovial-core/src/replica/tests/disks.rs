@@ -70,6 +70,33 @@ fn survive_a_power_loss_while_a_wiped_disk_catches_up() {
 }
 
 #[test]
+fn rebuild_the_voters_from_a_read_replica() {
+    for (lost_voter_count, is_still_placed) in [(2, true), (2, false), (3, true), (3, false)] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        cluster.set_learners(&[4]);
+        cluster.run_for(3000);
+        cluster.propose("lost by the third voter");
+        cluster.run_without(100, 3);
+        (1..=lost_voter_count).for_each(|id| cluster.start_node(id, GroupLog::default(), None));
+        cluster.set_learners(if is_still_placed { &[4] } else { &[] });
+        cluster.run_for(3000);
+        assert!(cluster.get_node(4).host.force_sole_voter(GROUP));
+        cluster.run_without(2000, 4);
+        assert!(cluster.nodes[&4].host.is_sole_survivor(GROUP));
+        cluster.run_for(20_000);
+        cluster.propose("new");
+        cluster.run_for(100);
+        let members = cluster.get_status(1).members;
+        let roles = Vec::from_iter(members.iter().map(|it| (it.node.0, it.is_voter)));
+        let expected = [(1, true), (2, true), (3, true), (4, false)];
+        assert_eq!(roles, expected[..3 + usize::from(is_still_placed)]);
+        for (id, _) in roles {
+            assert_eq!(cluster.nodes[&id].commands, ["lost by the third voter", "new"]);
+        }
+    }
+}
+
+#[test]
 fn report_a_sole_survivor_until_it_has_a_second_voter() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     (1..=2).for_each(|id| cluster.start_node(id, GroupLog::default(), None));
