@@ -32,6 +32,10 @@ its partner is exact and is served. Naming the partner would need a record of co
 **Simulator.** Its recoveries rebuild every partition, so they refuse everything. It checks that, and then accepts the tables without a shared commit
 and compares those. A frozen copy in an intact partition has a unit test.
 
+**A read replica as the survivor.** `recover quorum` takes the longest intact log, which can be a read replica's. A review suspected that, and it is right as it is: a read replica
+logs the same entries as a voter, so preferring a voter would lose more. `rebuild_the_voters_from_a_read_replica` forces one with and without a remaining voter, also after the catalog
+has withdrawn it, and the group returns to its placed voters with every entry.
+
 ## The lost timestamps
 
 **Problem.** While one node was down, the others' clocks stepped an hour forward and back. After `recover quorum`, a commit was 3,523 s below an
@@ -44,12 +48,10 @@ acknowledged one. With correct clocks, 12 restarts of all nodes put the timeline
 | Follow no clock step while a replica is silent | After an outage, a step looks like elapsed time, so the timeline would stay behind the clocks until the last node returned. It still assumes the clocks at the recovery. Not built |
 | **Require `--trust-clocks` or `--min-timestamp` whenever the authority is rebuilt** | Chosen. A recovery of partitions or of the catalog alone asks nothing, since the timeline has survived |
 
-Restarts need no question, because their lead can be bounded. A jump to more than 45 s ahead already waited 11 s while a replica was silent. It now
-always does, so restarts add at most 56 s, which is below the 60 s that a recovery and a restore skip. The cost is that stall, also after a restart of
-a cluster whose clocks were set back, or within about three minutes of a recovery or of `init --from-backup`.
+Restarts need no question, because they [add no lead](initial-timestamp.md).
 
 `init --from-backup` asks only when it has evidence: a clock that is before the backup's leaves the time since the backup unknown, so it then requires
-`--min-timestamp`. **A step that began after the backup and was undone remains open,** with the expected failure `commit_above_a_clock_step_that_followed_the_backup`.
+`--min-timestamp`. **A step that began after the backup and was undone remains open,** with the expected failure `commit_on_other_machines_above_a_clock_step_that_followed_the_backup`.
 The backup and the clocks are the same with and without such a step, so no rule on them can refuse one case alone.
 
 | Option | Verdict |

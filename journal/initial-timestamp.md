@@ -2,45 +2,70 @@
 
 ## Problem
 
-A plain `init` starts at the clocks. Each crash of all nodes puts a timeline about 10 s further ahead of them, up to 56 s, and `init --from-backup`
-and a forced recovery put it 60 s ahead or more. The lead falls by 0.1 s per second while the cluster runs, and by 1 s per second once it has stopped.
-A cluster that replaces such a one within its lead repeats timestamps. The nodes are blank, so `init` has no evidence of a predecessor.
+A plain `init` starts at the clocks, and blank nodes have no evidence of a predecessor. So a cluster repeats timestamps if the one that it replaces was ahead of the clocks.
+With correct clocks, three things put a timeline ahead: each crash of all nodes by about 10 s, up to 56 s, and `init --from-backup` and a forced recovery by 60 s or more.
+The lead fell by 0.1 s per second while the cluster ran.
 
-The same happens after `init --from-backup` if the old clocks stepped forward and back after the backup.
+## Decision: no event adds a lead
 
-## Decision
+Each of those jumps now waits until the clocks have reached its target, or for as long as the jump can be. The second bound keeps a cluster whose clocks were set back from waiting for them.
+The jumps also became smaller, so that the usual waits are short.
 
-Each timeline replica writes a bound on its value beside the sync marker, before it reports that value, and `init` starts above the bounds that its
-nodes have. That is exact for any lead and any clock error, if a majority of the old replicas' machines is reused without a reboot. It costs four writes
-of 8 bytes to a memory file system per second. The bound is the value plus 250 ms. The ceiling would have put every successor up to 11 s ahead.
+| Event | Jump before | Now | Wait |
+|---|---|---|---|
+| A process restarts | To the ceiling, 11 s ahead | To the bound in its timestamp marker, at most 250 ms above its last value | 250 ms from its start, which an election mostly covers |
+| Most replicas lose their markers | The same | To the ceiling | What remains of 11 s after the crash. A real reboot usually takes longer |
+| `recover quorum` rebuilds the authority | 60 s | 12 s, which covers the lost ceiling and lease expiries | 12 s |
+| `init --from-backup` | 60 s | 5 s, for a difference of clocks | 5 s |
+| Plain `init` | None | None | 1 s, for a difference of clocks |
 
-**On other machines it stays open.** There a successor has the same inputs as a first cluster, so it can only wait, start ahead or ask, and each of those
-costs every user (see the options). `--min-timestamp` is the remedy, and `start_a_plain_init_above_a_timeline_that_was_ahead_of_the_clocks` is the expected failure.
-Making `init --from-backup` require `--trust-clocks` was rejected too: it would fail existing restore scripts during a disaster, and a restore
-also works after a plain `init`, which cannot ask.
+The two margins of 60 s existed only to cover the 56 s of restarts. They remain for a cluster that is not finalized at version 6, and for a backup of release 0.5.0 or earlier.
+
+**When the marker may be trusted.** It must cover every value that any earlier process of the node reported. Three rules give that, and the model fails without each:
+
+1. The bound is written before the outputs that carry the value.
+2. The marker names the identity of the log, which is drawn again whenever the sync marker does not vouch for it. A disk that moved to another machine and back, a reboot and a copied marker therefore all fall back on the ceiling.
+3. That identity is written only once the replica has no estimate. Otherwise a reboot followed by a crash would forget the values from before the reboot.
+
+A node that `init` has just reached has served no timeline, so it starts exact however late it is.
+
+**The cost.** A replica that starts without a marker has only an estimate for 11 s. If the others lose their majority in that time, commits wait for the rest of it, where they
+used to jump after 0.3 s. That takes two faults in 11 s, and `node safe-to-stop` prevents the planned case. A change of generation after each reboot would end the estimate sooner,
+at the price of a short stall after every reboot. It was not built. The other cost is tolerance: a restore and a recovery allow for 4 to 5 s between the old clocks and the new ones, as they did
+after a crash loop, and no longer for 60 s otherwise.
+
+**Verification.** The simulator keeps a marker on each node, and fails if a published timestamp is 0.5 s ahead in a run without faults of clocks.
+`gain_no_lead_from_crashes_reboots_or_a_forced_recovery` bounds each lead and each wait, and `tests/initial_timestamp.rs` replaces real clusters.
 
 ## Measurement
 
-Three local nodes, a development build, a loaded machine, one run. All nodes were killed and restarted three times in a row.
+Three local nodes on 12 quiet cores, with their data in memory. All were killed and restarted three times in a row, in each of three alternated runs. The new side was a development build.
 
-| Start | Lead after `init` | Restart to first commit | Lead after each restart |
+| | `init` | Restart to first commit | Lead after each restart |
 |---|---|---|---|
-| At the clocks | 0 s | 0.9, 0.9, 0.7 s | 10, 20, 30 s |
-| `--min-timestamp` 60 s ahead | 59 s | 11.4, 11.3, 11.9 s | 58, 58, 57 s |
+| Before | 0.54, 0.55, 0.54 s | 0.39 to 0.42 s | 10.6, 21.1, 31.7 s |
+| After | 1.55, 1.55, 1.55 s | 0.31 to 0.35 s | 0 s |
 
-## Options
+**Wrong guess.** The recovery first waited 12 s from each leader's election. Leadership moves while the group regrows, so the wait began again, and on a busy machine outlasted the command's 30 s.
+A leader now stops waiting once its clock has reached the raised ceiling.
 
-If no cluster leads by more than L, a new one must start L ahead or wait for L. One that starts L ahead has no lead left for a crash, so it must wait then.
+## What remains: clocks that were ahead
 
-| Option | Cost |
+If most clocks were an hour ahead for a moment, the timeline stays about an hour ahead. A successor on other machines has the same disks, clocks and backup whether that happened or not.
+So no rule on its inputs is right in both cases, unless it asks every user or delays every cluster without bound. Nor can the old cluster decline to follow: after an outage, a step looks like elapsed time.
+
+On the same machines, `init` starts above the markers' bounds, which is exact for any lead if a majority of the old replicas' machines is reused without a reboot.
+`init --from-backup` keeps a lead that the backup shows, and asks if its clock is before the backup's. Elsewhere `--min-timestamp` is the remedy. The expected failures are
+`commit_on_other_machines_above_clocks_that_were_ahead` and `commit_on_other_machines_above_a_clock_step_that_followed_the_backup`.
+
+## Rejected options
+
+| Option | Why not |
 |---|---|
-| Start 60 s ahead | One line. Every new cluster leads its clocks for 10 minutes. For over 4 minutes, a crash of all nodes stalls commits for 11 s, above the default timeout. A source that is stamped by its writer's clock delays `Latest` reads by the lead |
-| Wait 60 s in `init` | No later cost, but the first command that a user runs takes a minute. `up`, `demo` and tests would need a way to skip it |
-| Let no crash create a lead: `MAX_UNSEEN_LEAD` of 0 | Every crash of all nodes stalls commits for 11 s instead of 1 s. It covers neither the 60 s of a restore or a recovery, nor a predecessor of an earlier release |
-| Also shrink the ceiling's margin | The stall and the skip of a restore shrink with it. But the margin is a lease duration plus 1 s, so that commits survive an outage of the authority. Earlier releases remain uncovered |
-| Require a flag that says whether a cluster is replaced | Exact, as in `recover quorum`, but it breaks every script that runs `init` |
-| Record a bound in `--marker-dir` (chosen) | Free for new clusters, and covers wiped data directories on the same machines. A reboot or new machines lose it, so it narrows the bug and does not end it |
-| Send the cluster's id with every timestamp | No cost in time. A stored plain timestamp would have to be refused, so reads of tables would change for all programs |
-
-The wait is the only one that is sound for correct clocks and changes no interface. It could be shortened by the time for which every
-node has been running blank, if those addresses were the predecessor's. A recovery that adds its 60 s to an existing lead exceeds any fixed bound, so that case needs `--min-timestamp` in any event.
+| Start 60 s ahead | Every new cluster leads its clocks for 10 minutes, and then a crash of all nodes stalls commits for 11 s: 11.4, 11.3 and 11.9 s were measured, against 0.9, 0.9 and 0.7 s. Its own successor needs 120 s |
+| Wait 60 s in `init` | The first command that a user runs takes a minute |
+| Wait before every jump to the ceiling, without the marker | Every crash of all processes stalls commits for 11 s. This was first taken for the price of having no lead, since the marker was seen only as a hint for `init` |
+| Shrink the ceiling's margin | It is a lease duration plus 1 s, so that commits survive an outage of the authority |
+| Require `--trust-clocks` or `--min-timestamp` in `init --from-backup` | Sound, as in `recover quorum`, but it fails every existing restore script during a disaster, and a restore also works after a plain `init` |
+| Require that in every `init` | It breaks every script, and asks a first user about a cluster that never existed |
+| Send the cluster's id with every timestamp | A stored plain timestamp would have to be refused, and a later commit would still be below an acknowledged one |

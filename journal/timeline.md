@@ -66,7 +66,7 @@ replicas would avoid the jump, and is unsafe:
 3. B acknowledges `v`, so it is published, on R and B.
 4. A read from R and C misses `v`.
 
-So the estimate stays. Three details keep it cheap:
+So the estimate stays, unless the [timestamp marker](initial-timestamp.md) gives a closer bound. Three details keep it cheap:
 
 - The estimate is `ceiling - 1`, which can be published at once. The ceiling itself would have to wait
   for the authority.
@@ -74,11 +74,11 @@ So the estimate stays. Three details keep it cheap:
   publishes it. Without that, the test showed each other node waiting out its own 300 ms timeout.
 - A replica is silent until it has read the ceiling, and the authority raises the ceiling only after a
   majority has answered. After a restart of the whole store a majority thus has the same estimate, and
-  the timeline jumps once, by at most 11 s. A new cluster waits up to 1 s for all replicas, so that none
+  the timeline jumps once, when the clocks have reached it. A new cluster waits up to 1 s for all replicas, so that none
   starts with an estimate.
 
-`jovial node safe-to-stop` counts a replica with an estimate as unhealthy, so a rolling restart causes
-no jump.
+`jovial node safe-to-stop` counts a replica with an estimate as unhealthy, so a rolling reboot causes
+no wait.
 
 ## The clock
 
@@ -92,6 +92,6 @@ granted from a clock an hour ahead could not be fenced for an hour.
 
 ## Verification
 
-`read_every_published_value_under_faults` runs 60 seeds with lost and delayed messages, restarts,
+`read_every_published_value_under_faults` runs 90 seeds with lost and delayed messages, restarts,
 stepped clocks and changes of generation, and checks each read against everything published before it.
 `control/tests` replaces all three nodes of a cluster and asserts no stall of 250 ms and no jump.

@@ -1603,19 +1603,6 @@ async fn refuse_future_time_of_earlier_history_after_each_replacement() {
     }
 }
 
-/// An open bug. Restarts of all nodes put a timeline ahead of the clocks too.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new cluster repeats timestamps")]
-async fn start_a_plain_init_above_a_timeline_that_was_ahead_of_the_clocks() {
-    let (old, files) = (TestCluster::start(1), Files::new());
-    let backup = files.get_path("backup");
-    old.run(&["backup", &backup]);
-    let (old, new) = (replace_cluster(old, &backup), TestCluster::start(1));
-    let old = open_lease(old.addresses()).await.client().get_timestamp().await.unwrap();
-    let new = open_lease(new.addresses()).await.client().get_timestamp().await.unwrap();
-    assert!(new > old, "the new cluster repeats timestamps: old={old}, new={new}");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn answer_for_no_time_before_a_plain_init() {
     let old = TestCluster::start(1);

@@ -48,3 +48,67 @@ fn commit_above_a_clock_step_that_followed_the_backup() {
     replace_cluster(&mut cluster, &["--from-backup", &backup]);
     assert!(create_table_and_commit(&cluster) > lost_timestamp);
 }
+
+/// Stops `old`, and returns the first commit of a cluster from `init` with `arguments` that has none of its markers.
+fn commit_on_other_machines(old: TestCluster, arguments: &[&str]) -> u64 {
+    let mut new = TestCluster::prepare(1, |_| {});
+    new.spawn_nodes(|_| Vec::new()).unwrap();
+    drop(old);
+    new.run(&[&["init"], arguments].concat());
+    create_table_and_commit(&new)
+}
+
+#[test]
+fn commit_on_other_machines_above_a_crash_loop() {
+    let mut cluster = TestCluster::start(3);
+    let mut lost_timestamp = create_table_and_commit(&cluster);
+    for _ in 0..3 {
+        cluster.nodes.iter_mut().for_each(|node| node.kill());
+        cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+        cluster.wait_until_ready().unwrap();
+        let timestamp = cluster.commit_row("acme/orders", "key", "");
+        assert!(timestamp > std::mem::replace(&mut lost_timestamp, timestamp));
+    }
+    assert!(commit_on_other_machines(cluster, &[]) > lost_timestamp);
+}
+
+#[test]
+fn commit_on_other_machines_above_a_restored_cluster() {
+    let mut cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["backup", &backup]);
+    replace_cluster(&mut cluster, &["--from-backup", &backup]);
+    let lost_timestamp = create_table_and_commit(&cluster);
+    assert!(commit_on_other_machines(cluster, &[]) > lost_timestamp);
+}
+
+#[test]
+fn commit_on_other_machines_above_a_forced_recovery() {
+    let mut cluster = TestCluster::start(3);
+    cluster.wait_for_first_node();
+    cluster.recover_from_first_node();
+    let lost_timestamp = create_table_and_commit(&cluster);
+    assert!(commit_on_other_machines(cluster, &[]) > lost_timestamp);
+}
+
+/// An open bug: see `journal/initial-timestamp.md`.
+#[test]
+#[should_panic(expected = "the new cluster repeats timestamps")]
+fn commit_on_other_machines_above_clocks_that_were_ahead() {
+    let mut cluster = TestCluster::start(1);
+    let old = commit_ahead_of_the_clocks(&mut cluster);
+    let new = commit_on_other_machines(cluster, &[]);
+    assert!(new > old, "the new cluster repeats timestamps: old={old}, new={new}");
+}
+
+/// An open bug: see `journal/initial-timestamp.md`.
+#[test]
+#[should_panic(expected = "the new cluster repeats timestamps")]
+fn commit_on_other_machines_above_a_clock_step_that_followed_the_backup() {
+    let (mut cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let backup = directory.path().join("backup").display().to_string();
+    cluster.run(&["backup", &backup]);
+    let old = commit_ahead_of_the_clocks(&mut cluster);
+    let new = commit_on_other_machines(cluster, &["--from-backup", &backup]);
+    assert!(new > old, "the new cluster repeats timestamps: old={old}, new={new}");
+}

@@ -207,6 +207,11 @@ impl Log {
         Ok(OpenedLog { groups: log.groups.clone(), log, trust })
     }
 
+    /// Returns a random number that is drawn again at each start without [`Trust::Trusted`].
+    pub fn identity(&self) -> u64 {
+        self.synced.identity
+    }
+
     /// Writes `commands` as one record, then updates the sync marker and the watermark. After an
     /// error, every call fails.
     pub fn write(&mut self, commands: &[LogCommand]) -> Result<(), LogError> {

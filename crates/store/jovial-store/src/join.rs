@@ -105,7 +105,8 @@ impl Initializer {
         Ok(())
     }
 
-    fn get_bootstrap(&self) -> Option<Bootstrap> {
+    /// Returns the parameters of the cluster, if `jovial init` created it on this process.
+    pub fn get_bootstrap(&self) -> Option<Bootstrap> {
         let State::Initialized(bootstrap) = &*self.state.lock() else { return None };
         Some((**bootstrap).clone())
     }

@@ -10,6 +10,7 @@ use jovial_core::data::DataPlane;
 use jovial_core::gateway::{AdmissionLimits, RequestFilter};
 use jovial_core::replica::{GroupStatus, LogCommand, NodeConfig, RestoredState};
 use jovial_core::storage::StorageEvent;
+use jovial_core::timeline::ValueBound;
 use jovial_core::{Input, PlaneKind};
 use jovial_log::{Log, LogConfig, OpenedLog};
 use jovial_proto::control::{ClusterSecret, Topology};
@@ -93,6 +94,9 @@ impl Member {
         let memory_limit_range = node.config.get_memory_limit_range();
         control.set_collection_memory(memory_limit_range.end() / STATE_SHARE_DIVISOR);
         let mut data = DataPlane::new(&create_config(), now, restored, topology);
+        let bound = node.timestamp_marker.bind_log(log.identity());
+        let is_new_cluster = node.initializer.get_bootstrap().is_some();
+        data.restore_timeline_bound(now, if is_new_cluster { ValueBound::UNUSED } else { bound });
         let max_bytes = node.config.get_memory_share(16);
         let limits = AdmissionLimits { max_bytes, ..AdmissionLimits::default() };
         control.set_admission_limits(limits);

@@ -60,10 +60,8 @@ impl HostedPlane for DataPlane {
 
     fn finish_batch(&self, member: &Member) {
         member.batching.measure_load(member.clock.read_monotonic());
-        if let Some((value, _)) = self.link().timeline().describe_replica() {
-            let result = member.timestamp_marker.record_value(value);
-            result.expect("the timestamp marker is allocated, so overwriting it succeeds");
-        }
+        let result = member.timestamp_marker.record_replica(self.link().timeline());
+        result.expect("the timestamp marker is allocated, so overwriting it succeeds");
     }
 }
 

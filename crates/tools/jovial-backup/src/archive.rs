@@ -54,6 +54,9 @@ pub(crate) struct Manifest {
     pub settings: Settings,
     pub collections: Vec<CollectionRecord>,
     pub views: Vec<ViewRecord>,
+    /// It was written by release 0.5.0 or earlier.
+    #[serde(skip)]
+    pub is_legacy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -326,7 +329,7 @@ fn decode_manifest(text: &str) -> Result<Manifest> {
     );
     let Envelope { sha256, manifest, .. } = serde_json::from_str(text)?;
     ensure!(compute_sha256(manifest.get()) == sha256, "the manifest fails its checksum");
-    Ok(serde_json::from_str(manifest.get())?)
+    Ok(Manifest { is_legacy: format_version < 4, ..serde_json::from_str(manifest.get())? })
 }
 
 pub(crate) struct PartWriter {

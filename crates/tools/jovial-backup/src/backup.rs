@@ -91,8 +91,16 @@ pub async fn create_backup(
     collections.sort_by(|left, right| left.name.cmp(&right.name));
 
     let timestamp = cut.timestamp;
-    let manifest =
-        Manifest { timestamp, wall_clock, cluster_id, tenants, settings, collections, views };
+    let manifest = Manifest {
+        timestamp,
+        wall_clock,
+        cluster_id,
+        tenants,
+        settings,
+        collections,
+        views,
+        is_legacy: false,
+    };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;
     Ok(backup)

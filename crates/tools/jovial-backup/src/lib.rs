@@ -37,6 +37,6 @@ pub use export::{ExportSummary, export_collection};
 pub use import::{ImportSummary, import_file};
 /// The library of [`BackupLocation::new`].
 pub use object_store;
-pub use restore::{compute_floors, create_floors, restore_backup};
+pub use restore::{CLOCK_MARGIN, compute_floors, create_floors, restore_backup};
 pub use row_file::compute_file_checksum;
 pub use text::TextReader;

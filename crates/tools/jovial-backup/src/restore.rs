@@ -37,9 +37,11 @@ const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
 const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
-const CLOCK_MARGIN: Duration = Duration::from_secs(60);
-/// The part of `CLOCK_MARGIN` that restarts, which add up to 56 s, leave for a difference of clocks.
+pub const CLOCK_MARGIN: Duration = MAX_CLOCK_SKEW.saturating_add(Duration::from_secs(1));
+/// The part of `CLOCK_MARGIN` that is for a difference between the old clocks and this machine's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(4);
+/// What restarts may add to that up to release 0.5.0, in which each put the timeline further ahead.
+const LEGACY_RESTART_MARGIN: Duration = Duration::from_secs(55);
 
 /// Returns the floors for a new cluster that succeeds the one that `backup` came from, and may have
 /// run on after it. That cluster issued no timestamp above `min_timestamp` or the estimate.
@@ -47,7 +49,10 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(4);
 /// Without `min_timestamp`, it fails with `invalid` if this machine's clock is before that of the
 /// backup, since the time that the old cluster ran on is then unknown.
 pub fn compute_floors(backup: &Backup, min_timestamp: Option<Timestamp>) -> Result<Floors> {
-    let Manifest { timestamp, wall_clock, .. } = backup.manifest;
+    let Manifest { mut timestamp, wall_clock, is_legacy, .. } = backup.manifest;
+    if is_legacy {
+        timestamp = timestamp.max(wall_clock) + LEGACY_RESTART_MARGIN;
+    }
     estimate_floor(timestamp, wall_clock, read_wall_clock(), min_timestamp).map(create_floors)
 }
 

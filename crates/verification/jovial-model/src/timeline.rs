@@ -40,6 +40,12 @@ enum Rule {
     /// A restarted replica counts only with its estimate.
     CoverEstimate,
     ReadConfigLinearizably,
+    /// The marker covers a value before any report has it.
+    RecordBoundBeforeReport,
+    /// A marker from before a reboot, or from another machine, is not complete.
+    ClearBoundAtReboot,
+    /// A marker becomes complete only once its replica has no estimate.
+    CompleteOnlyExactBound,
     /// The authority logs the seal before any replica gets it, so a restart does not undo it.
     CommitSealFirst,
     FreezeValueWhenSealed,
@@ -67,6 +73,8 @@ struct Replica {
     value: u8,
     estimate: u8,
     heard_batch: u8,
+    /// The marker has no bound on the values of earlier processes.
+    is_bound_incomplete: bool,
 }
 
 /// The reports that a node has selected for one majority.
@@ -107,7 +115,7 @@ struct State {
 enum Action {
     FollowClock { node: u8, clock: u8 },
     RaiseCeiling,
-    RestartReplica(u8),
+    RestartReplica { node: u8, is_reboot: bool, bound: u8 },
     Seal(u8),
     StartGeneration(u8),
     SendEarlierBatch,
@@ -233,21 +241,37 @@ impl Scenario {
     ) {
         let config =
             if rules.has(ReadConfigLinearizably) { *state } else { self.create_initial_state() };
-        steps.add(Action::RestartReplica(node as u8), |next| {
-            next.restart_count += 1;
-            next.replicas[node] = Replica {
-                generation: config.generation,
-                is_sealed: config.generation == 0
-                    && config.sealed_nodes != 0
-                    && rules.has(CommitSealFirst),
-                value: config.initial_value * config.generation,
-                estimate: config.ceiling - 1,
-                heard_batch: 0,
-            };
-            if node == LOCAL_NODE {
-                (next.local_floor, next.floor) = (None, Tally::default());
-            }
-        });
+        let replica = state.replicas[node];
+        let is_complete = !replica.is_bound_incomplete
+            || replica.estimate <= replica.value
+            || !rules.has(CompleteOnlyExactBound);
+        // A complete marker is at or above the estimate that it gave, and any margin is safe.
+        let min_bound = match rules.has(RecordBoundBeforeReport) {
+            true if replica.is_bound_incomplete => replica.value,
+            true => replica.value.max(replica.estimate),
+            false => 0,
+        };
+        let crashes = (min_bound..=self.max_value).map(|bound| (false, bound, is_complete));
+        for (is_reboot, bound, is_complete) in
+            crashes.chain([(true, 0, !rules.has(ClearBoundAtReboot))])
+        {
+            steps.add(Action::RestartReplica { node: node as u8, is_reboot, bound }, |next| {
+                next.restart_count += 1;
+                next.replicas[node] = Replica {
+                    generation: config.generation,
+                    is_sealed: config.generation == 0
+                        && config.sealed_nodes != 0
+                        && rules.has(CommitSealFirst),
+                    value: config.initial_value * config.generation,
+                    estimate: (config.ceiling - 1).min(if is_complete { bound } else { u8::MAX }),
+                    heard_batch: 0,
+                    is_bound_incomplete: !is_complete,
+                };
+                if node == LOCAL_NODE {
+                    (next.local_floor, next.floor) = (None, Tally::default());
+                }
+            });
+        }
     }
 
     fn add_generation_steps(
@@ -437,8 +461,11 @@ fn fail_without_each_rule() {
                 KeepValueBelowCeiling,
                 CoverEstimate,
                 ReadConfigLinearizably,
+                RecordBoundBeforeReport,
+                ClearBoundAtReboot,
             ],
         ),
+        (Scenario { max_restart_count: 2, ..THREE_REPLICAS }, property, &[CompleteOnlyExactBound]),
         (
             LOCAL_REPLICA_LEAVES,
             property,

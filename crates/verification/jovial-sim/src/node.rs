@@ -20,6 +20,7 @@ use jovial_core::replica::{
     RestoredState, Trust,
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
+use jovial_core::timeline::ValueBound;
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{ClusterSecret, Topology};
@@ -159,6 +160,8 @@ pub struct Node {
     pub disk: Disk,
     /// The sync marker's verdict at the next start.
     pub trust: Trust,
+    /// The timestamp marker, which is complete only while the sync marker vouches for the log.
+    timeline_bound: ValueBound,
     pub wall_offset_micros: i64,
     /// The speed of the monotonic clock.
     clock_rate_percent: u32,
@@ -184,6 +187,7 @@ impl Node {
             address: topology.get_node(id).expect("the node is registered").address.clone(),
             disk: Disk { is_initial_voter: secret.is_some(), secret, ..Disk::new(topology) },
             trust: Trust::Stale,
+            timeline_bound: ValueBound::default(),
             wall_offset_micros: 0,
             clock_rate_percent: 100,
             paused_until: Duration::ZERO,
@@ -218,6 +222,11 @@ impl Node {
         tracing::info!(time = ?environment.now, node = %self.id, trust = ?self.trust, "starting a node");
         for log in self.disk.logs.values_mut() {
             log.state.trust = log.state.trust.max(self.trust);
+        }
+        if self.start_count == 0 && self.disk.is_initial_voter {
+            self.timeline_bound = ValueBound::UNUSED;
+        } else if self.trust != Trust::Trusted {
+            self.timeline_bound = ValueBound::default();
         }
         self.trust = Trust::Trusted;
         self.start_count += 1;
@@ -280,6 +289,7 @@ impl Node {
         control.set_max_catalog_outcomes(environment.scenario.max_catalog_outcomes);
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
         let mut data = DataPlane::new(&config, now, restored, topology);
+        data.restore_timeline_bound(now, self.timeline_bound);
         let limits = AdmissionLimits {
             max_cost: environment.scenario.max_grant,
             ..AdmissionLimits::default()
@@ -528,7 +538,12 @@ impl Node {
         }
         let deadline = plane.poll(now, &mut outputs);
         if let Some(plane) = (&**plane as &dyn Any).downcast_ref::<DataPlane>() {
-            environment.invariants.timeline.observe_node(self.id, plane.link().timeline());
+            let timeline = plane.link().timeline();
+            self.timeline_bound = timeline.raise_bound(self.timeline_bound);
+            environment.invariants.timeline.observe_node(self.id, timeline);
+            if environment.scenario.has_correct_clocks() {
+                environment.invariants.timeline.check_lead(now.wall);
+            }
             pages::check_pages(
                 (self.id, plane),
                 &process.engine,

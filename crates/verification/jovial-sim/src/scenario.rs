@@ -119,6 +119,11 @@ fn choose_millis(random: &mut ChaCha8Rng, options: &[u64]) -> Duration {
 }
 
 impl Scenario {
+    pub fn has_correct_clocks(&self) -> bool {
+        let clock_faults = [Fault::StepClock, Fault::StepAllClocks, Fault::LagTimeline];
+        !self.has_clock_drift && !clock_faults.iter().any(|fault| self.faults.contains(fault))
+    }
+
     /// Returns the name of the zone of the node with id `node_number`.
     pub fn get_zone(&self, node_number: u32) -> String {
         if self.zone_round_trip.is_zero() {
@@ -178,7 +183,8 @@ impl Scenario {
         let (fault_phase, fault_intervals, operation_intervals): (_, &[u64], &[u64]) = match profile
         {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
-            Profile::Recovery => (6, &[1000], &[20, 60]),
+            // A rebuilt authority waits for 12 of these seconds.
+            Profile::Recovery => (18, &[1000], &[20, 60]),
             Profile::LostNode => (12, &[2000], &[100, 300]),
             Profile::Burst | Profile::Failover => (50, &[2000], &[300]),
             Profile::SingleFault => (34, &[2000], &[300]),

@@ -1,4 +1,4 @@
-//! Checks the two rules of the timeline against the state of its replicas. A history shows a broken
+//! Checks the rules of the timeline against the state of its replicas. A history shows a broken
 //! rule only if a second call falls within the milliseconds in which the nodes disagree.
 
 use std::collections::BTreeMap;
@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use jovial_core::timeline::TimelineClient;
 use jovial_types::{NodeId, Timestamp};
+
+/// The lead that the estimates of round trips may cause. `jovial init` waits for longer.
+const MAX_LEAD: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct TimelineMonitor {
@@ -28,6 +31,12 @@ impl TimelineMonitor {
             *accepted = value.max(*accepted);
             self.majority = Some(self.majority.map_or(majority, |it| it.min(majority)));
         }
+    }
+
+    /// Checks that a cluster which replaces this one would start above it. All clocks must be correct.
+    pub fn check_lead(&self, wall: Timestamp) {
+        let lead = self.published.duration_since(wall);
+        assert!(lead <= MAX_LEAD, "the timeline is ahead of correct clocks: lead={lead:?}");
     }
 
     /// Checks a latest read at `timestamp`. `published` had the value `floor` when it started.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use jovial_backup::{Backup, ContinuousBackup, compute_floors, create_floors};
+use jovial_backup::{Backup, CLOCK_MARGIN, ContinuousBackup, compute_floors, create_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
 use jovial_console::check_service_readiness;
 use jovial_types::{Error, ErrorKind, Timestamp};
@@ -17,6 +17,8 @@ use crate::options::GlobalOptions;
 use crate::runtime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How far the timeline of a replaced cluster may be ahead of this cluster's clocks, if all are correct.
+const MAX_PREDECESSOR_LEAD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
 pub struct InitArgs {
@@ -24,8 +26,8 @@ pub struct InitArgs {
     /// Follow it with `jovial restore`
     #[arg(long, value_name = "DIRECTORY")]
     from_backup: Option<PathBuf>,
-    /// Start timestamps and epochs above this. Pass it if this cluster replaces one whose timestamps
-    /// may have been ahead of the clocks, or with --from-backup, ran ahead after the backup
+    /// Start timestamps and epochs above this. Pass it if this cluster replaces one whose clocks
+    /// were ahead, or with --from-backup, stepped ahead after the backup
     #[arg(long, value_name = "MICROSECONDS")]
     #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
     min_timestamp: Option<u64>,
@@ -48,8 +50,12 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
         })?,
         None => min_timestamp.map(create_floors).unwrap_or_default(),
     };
+    // The clocks pass the old timestamps meanwhile, so this cluster has no lead that its successor must know.
+    let delay = if arguments.from_backup.is_some() { CLOCK_MARGIN } else { MAX_PREDECESSOR_LEAD };
+    let start_at = Instant::now() + delay;
     let cluster_id = runtime::block_on(async {
         wait_for_nodes(&client, &addresses, false).await?;
+        tokio::time::sleep_until(start_at).await;
         let cluster_id = initialize_cluster(&client, &addresses, floors).await?;
         wait_for_nodes(&client, &addresses, true).await.map_err(|error| {
             let message = format!(

@@ -9,7 +9,7 @@ use jovial_types::{GroupId, NodeId, Result, Timestamp};
 use rand::Rng;
 
 use super::AuthorityState;
-use super::state::{Batch, CEILING_MARGIN, Command, JUMP_THRESHOLD};
+use super::state::{Batch, CEILING_MARGIN, Command, JUMP_THRESHOLD, RECOVERY_MARGIN};
 use crate::control::{AuthorityReport, Context, ControlMessage, FairShare, GroupReport, Queries};
 use crate::timeline::{TimelineClient, TimelineMessage};
 use crate::{Caller, Monotonic, Now, PlaneKind};
@@ -254,7 +254,13 @@ impl AuthorityLeader {
         let command = match context.bootstrap {
             _ if !self.proposed.is_empty() => return,
             _ if state.is_initialized() => {
-                Command::Recover { wall: context.now.wall + state.lead, timeline_replicas }
+                let wall = context.now.wall + state.lead;
+                if wall < state.timeline.ceiling
+                    && context.now.monotonic < self.elected_at + RECOVERY_MARGIN
+                {
+                    return;
+                }
+                Command::Recover { wall, timeline_replicas }
             }
             Some(bootstrap) => Command::Initialize { floors: bootstrap.floors, timeline_replicas },
             None => return,
@@ -312,7 +318,7 @@ impl AuthorityLeader {
         let excess = advance.unwrap_or_default().saturating_sub(gap);
         let jump = if excess > JUMP_THRESHOLD { excess } else { Duration::ZERO };
         if !jump.is_zero() {
-            tracing::warn!(?jump, %present, "the timeline jumped forward, because wall clocks stepped or most of its replicas restarted");
+            tracing::warn!(?jump, %present, "the timeline jumped forward, because wall clocks stepped");
         }
         let callers = std::mem::take(&mut self.queued);
         self.queued_shares = FairShare::default();

@@ -22,7 +22,7 @@ use super::v1;
 use crate::control::{
     AUTHORITY_FORMAT, EventLog, FairShare, Stored, StoredVersion, is_forced_term, skip_counter,
 };
-use crate::timeline::{MAX_UNSEEN_LEAD, TimelineConfig};
+use crate::timeline::TimelineConfig;
 
 /// How far the ceiling is above the present.
 pub(crate) const CEILING_MARGIN: Duration =
@@ -31,10 +31,11 @@ pub(crate) const CEILING_MARGIN: Duration =
 pub(super) const JUMP_THRESHOLD: Duration = Duration::from_secs(5);
 /// Leaves a counter room to rise without overflow. No backup has a floor near it.
 const MAX_FLOOR: u64 = 1 << 63;
-/// How far above the last known ceiling the timeline resumes after a forced quorum.
-const RECOVERY_TIME_SKIP: Duration = Duration::from_secs(60);
-const _: () =
-    assert!(MAX_UNSEEN_LEAD.as_secs() + CEILING_MARGIN.as_secs() < RECOVERY_TIME_SKIP.as_secs());
+/// How far a lost ceiling may be above the timeline's present at a forced quorum. The leader waits for the
+/// raised ceiling, at most as long, so that the recovery adds nothing to the timeline's lead.
+pub(super) const RECOVERY_MARGIN: Duration = CEILING_MARGIN.saturating_add(Duration::from_secs(1));
+/// How far above the last known ceiling the timeline resumes before version 5, whose restarts add a lead.
+const LEGACY_RECOVERY_SKIP: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Command {
@@ -139,6 +140,10 @@ impl AuthorityState {
 
     /// Returns the log entry that precedes the membership entry of a forced quorum.
     pub fn encode_bounds(bounds: TimelineBounds) -> Bytes {
+        let bounds = TimelineBounds {
+            wall_clock: bounds.wall_clock + RECOVERY_MARGIN,
+            min_timestamp: bounds.min_timestamp + RECOVERY_MARGIN,
+        };
         // Its effect is the same in every version.
         Command::RaiseCeiling(bounds).encode_for(jovial_types::ClusterVersion::OLDEST)
     }
@@ -212,7 +217,10 @@ impl AuthorityState {
     /// generation cannot be sealed: the operator has promised that its majority's disks are gone for good,
     /// and has started blank nodes in their places.
     fn recover(&mut self, version: StoredVersion, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
-        self.present = self.timeline.ceiling.max(wall) + RECOVERY_TIME_SKIP;
+        self.present = self.timeline.ceiling.max(wall);
+        if version < StoredVersion::V5 {
+            self.present = self.present + LEGACY_RECOVERY_SKIP;
+        }
         // As in a new cluster, a replica that starts under this ceiling has no estimate to jump to.
         self.timeline.ceiling = if version >= StoredVersion::V4 {
             self.present.next()

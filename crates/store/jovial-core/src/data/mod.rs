@@ -185,6 +185,11 @@ impl DataPlane {
         &mut self.admission
     }
 
+    /// Takes the bound that the previous process left for the timeline. Call it before the first input.
+    pub fn restore_timeline_bound(&mut self, now: Now, bound: crate::timeline::ValueBound) {
+        self.link.timeline_mut().restore_bound(now, bound);
+    }
+
     pub fn link(&self) -> &ControlLink {
         &self.link
     }

@@ -14,9 +14,14 @@
 //!
 //! Replicas accept only values below a *ceiling* that the authority has committed. A restarted
 //! replica reads the ceiling linearizably, which bounds every value that it forgot, and answers
-//! with that bound as an *estimate* until real values reach it. To change the replicas, the
-//! authority commits that the *generation* is sealing, reads the final values of a majority, and
-//! commits the next generation with their maximum.
+//! with that bound as an *estimate* until real values reach it. Unless its machine has rebooted, its
+//! [`ValueBound`] gives a much closer one. To change the replicas, the authority commits that the
+//! *generation* is sealing, reads the final values of a majority, and commits the next generation with
+//! their maximum.
+//!
+//! **Lead.** Every jump first waits until the clocks have reached its target, or for as long as the jump
+//! can be. So with correct clocks the timeline is never ahead of them, and a cluster that replaces this
+//! one starts above it without knowing of it.
 
 mod client;
 mod clock;
@@ -28,8 +33,8 @@ mod view;
 use jovial_types::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use client::MAX_UNSEEN_LEAD;
 pub use client::{FloorTicket, TimelineClient};
+pub use replica::ValueBound;
 
 use self::client::{HubRequest, HubSummary};
 use crate::PlaneKind;

@@ -1,9 +1,33 @@
 //! One replica of the timeline.
 
+use std::time::Duration;
+
 use jovial_types::Timestamp;
 
 use super::{Report, TimelineConfig};
-use crate::Now;
+use crate::{Monotonic, Now};
+
+/// How far a new [`ValueBound`] is above the value that needed it, and so the interval between its changes.
+const BOUND_MARGIN: Duration = Duration::from_millis(250);
+
+/// A bound on a replica's values, which the driver keeps in memory that outlives the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ValueBound {
+    pub timestamp: Timestamp,
+    /// It also covers the values of all earlier processes of the node. The driver clears this whenever
+    /// one may have run without updating the bound, such as before a reboot.
+    pub is_complete: bool,
+}
+
+impl ValueBound {
+    /// The bound of a node that has never been a replica in its cluster.
+    pub const UNUSED: Self = Self { timestamp: Timestamp::MIN, is_complete: true };
+
+    pub(super) fn cover_value(self, value: Timestamp, is_exact: bool) -> Self {
+        let timestamp = if value > self.timestamp { value + BOUND_MARGIN } else { self.timestamp };
+        Self { timestamp, is_complete: self.is_complete || is_exact }
+    }
+}
 
 /// It reports nothing until it has a configuration that was read after this process started.
 #[derive(Debug, Default)]
@@ -15,9 +39,23 @@ pub(super) struct TimelineReplica {
     /// At or above every value that an earlier process accepted in `generation`.
     estimate: Timestamp,
     ceiling: Timestamp,
+    /// A complete bound of the earlier processes, and when the clocks have passed it if they are correct.
+    earlier_bound: Option<(Timestamp, Monotonic)>,
 }
 
 impl TimelineReplica {
+    pub fn restore_bound(&mut self, now: Monotonic, bound: ValueBound) {
+        assert!(!self.is_started, "the replica has started without its bound: bound={bound:?}");
+        self.earlier_bound = bound.is_complete.then_some((bound.timestamp, now + BOUND_MARGIN));
+    }
+
+    /// Takes an estimate from a complete bound as the value, once that adds nothing to the timeline's lead.
+    pub fn adopt_estimate(&mut self, now: Monotonic) {
+        if self.earlier_bound.is_some_and(|(_, due_at)| now >= due_at) {
+            self.value = self.value.max(self.estimate);
+        }
+    }
+
     pub fn is_started(&self) -> bool {
         self.is_started
     }
@@ -36,7 +74,8 @@ impl TimelineReplica {
         if !self.is_started {
             self.is_started = true;
             self.apply_config(config);
-            self.estimate = config.ceiling.previous();
+            let bound = self.earlier_bound.map_or(Timestamp::MAX, |(bound, _)| bound);
+            self.estimate = config.ceiling.previous().min(bound);
         }
     }
 

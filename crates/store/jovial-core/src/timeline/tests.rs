@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Batch, FloorTicket, TimelineClient, TimelineConfig, TimelineMessage};
+use super::{Batch, FloorTicket, TimelineClient, TimelineConfig, TimelineMessage, ValueBound};
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
 
 const STEP: Duration = Duration::from_micros(100);
@@ -23,6 +23,7 @@ struct Node {
     client: TimelineClient,
     wall_origin: Timestamp,
     monotonic_offset: Duration,
+    bound: ValueBound,
 }
 
 struct Network {
@@ -67,11 +68,25 @@ impl Network {
             TimelineClient::new(NodeId(node as u32), PlaneKind::Data, self.random.random());
         client.start_replica(&self.config);
         client.apply_config(&self.config);
-        Node { client, wall_origin: START, monotonic_offset: Duration::ZERO }
+        Node {
+            client,
+            wall_origin: START,
+            monotonic_offset: Duration::ZERO,
+            bound: ValueBound::default(),
+        }
     }
 
     fn restart_node(&mut self, node: usize) {
         self.nodes[node] = self.start_node(node);
+    }
+
+    fn restart_node_with_bound(&mut self, node: usize) {
+        let mut client =
+            TimelineClient::new(NodeId(node as u32), PlaneKind::Data, self.random.random());
+        client.restore_bound(self.get_now(node), self.nodes[node].bound);
+        client.start_replica(&self.config);
+        client.apply_config(&self.config);
+        self.nodes[node].client = client;
     }
 
     fn deliver_config(&mut self, node: usize) {
@@ -106,6 +121,8 @@ impl Network {
     }
 
     fn send_outputs(&mut self, from: NodeId, outputs: Vec<Output>) {
+        let node = &mut self.nodes[from.0 as usize];
+        node.bound = node.client.raise_bound(node.bound);
         for output in outputs {
             let Output::Send { to, plane, message: PeerMessage::Timeline(message) } = output else {
                 panic!("unexpected output: {output:?}");
@@ -197,7 +214,7 @@ fn read_every_published_value_through_hubs_under_faults() {
 
 fn check_reads_under_faults(has_hubs: bool) {
     let (mut read_count, mut generation_count) = (0, 0);
-    for seed in 0..60 {
+    for seed in 0..90 {
         let mut network = Network::new(seed, 6, if seed % 2 == 0 { 3 } else { 5 });
         (network.loss, network.delay) = (0.15, 0.6);
         // Each has its node, its gateway's batch, its ticket, its local floor and the least floor.
@@ -207,7 +224,10 @@ fn check_reads_under_faults(has_hubs: bool) {
             let node = network.random.random_range(0..6);
             match network.random.random_range(0..100) {
                 0 => {
-                    network.restart_node(node);
+                    match seed >= 60 && network.random.random_bool(0.8) {
+                        true => network.restart_node_with_bound(node),
+                        false => network.restart_node(node),
+                    }
                     reads.retain(|read| read.0 != node);
                 }
                 1 => {
@@ -381,9 +401,12 @@ fn jump_to_an_estimate_only_without_an_exact_majority() {
     assert!((0..3).all(|node| network.read_floor(node).0 < START + Duration::from_secs(1)));
 
     network.paused.insert(2);
-    let (floor, duration) = network.read_floor(0);
+    let ticket = network.nodes[0].client.request_floor();
+    network.run_for(Duration::from_secs(10));
+    assert!(network.nodes[0].client.completed_floor() < ticket);
+    let floor = network.read_floor(0).0;
     assert_eq!(floor, network.config.ceiling.previous());
-    assert!(duration >= Duration::from_millis(300));
+    assert!((floor..floor + Duration::from_millis(50)).contains(&(START + network.now)));
     assert!(network.read_floor(1).1 < Duration::from_millis(5));
 }
 

@@ -214,21 +214,18 @@ impl TimelineView {
         self.witnessed_number = self.witnessed_number.max(witnessed_number);
     }
 
-    /// Returns the highest estimate that covers a batch which is not witnessed yet.
-    pub fn find_pending_estimate(&self) -> Option<Timestamp> {
-        let estimates = self.replicas.iter().map(|replica| replica.estimated);
-        estimates.filter(|(number, _)| *number > self.witnessed_number).map(|it| it.1).max()
-    }
-
-    /// Witnesses the next batch with the lowest estimates that make up a majority. Returns the
-    /// highest of them.
-    pub fn accept_estimates(&mut self) -> Option<Timestamp> {
+    /// Returns the lowest floor at which reports with estimates would witness the next batch.
+    pub fn find_estimated_floor(&self) -> Option<Timestamp> {
         let bounds = self.replicas.iter().filter_map(|replica| match replica.estimated {
             _ if replica.covered_number > self.witnessed_number => Some(Reverse(Timestamp::MIN)),
             (number, estimate) if number > self.witnessed_number => Some(Reverse(estimate)),
             _ => None,
         });
-        let Reverse(bound) = get_majority_value(bounds, self.get_majority())?;
+        get_majority_value(bounds, self.get_majority()).map(|Reverse(bound)| bound)
+    }
+
+    /// Raises the floor to `bound`, and counts the reports whose estimates it covers.
+    pub fn accept_estimates(&mut self, bound: Timestamp) {
         if bound > self.floor {
             tracing::warn!(floor = %self.floor, estimate = %bound, "the timeline jumps to an estimate");
         }
@@ -237,7 +234,6 @@ impl TimelineView {
             replica.covered_number = replica.covered_number.max(replica.estimated.0);
         }
         self.count_majorities();
-        Some(bound)
     }
 }
 

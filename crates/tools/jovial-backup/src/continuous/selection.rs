@@ -206,6 +206,7 @@ impl<'a> Selection<'a> {
                 .or_default();
         }
         let mut manifest = Manifest {
+            is_legacy: false,
             timestamp,
             wall_clock: state.wall_clock - state.upper.duration_since(timestamp),
             cluster_id: Some(state.cluster_id),

@@ -71,14 +71,17 @@ async fn rebuild_groups(
             )
         });
         if plan.survivors.is_empty() {
-            if min_timestamp > Timestamp::MIN && !plan.unrecoverable.contains(&GroupId::AUTHORITY) {
+            let client = client.with_timeout(RECOVERY_TIMEOUT);
+            // A rebuilt authority serves once the clocks have passed its lost ceiling.
+            if (*is_changed || min_timestamp > Timestamp::MIN)
+                && !plan.unrecoverable.contains(&GroupId::AUTHORITY)
+            {
                 check_timeline(&client, min_timestamp).await?;
             }
             let partitions = topology.partitions().iter().map(|placement| placement.group);
             let partitions =
                 Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
             let check = LossCheck { client: &pinned_admin, topology: &topology, partitions };
-            let client = client.with_timeout(RECOVERY_TIMEOUT);
             let catalog_client =
                 (!plan.unrecoverable.contains(&GroupId::CATALOG)).then_some(&client);
             check.resume_partitions(catalog_client, is_risk_accepted, is_changed).await?;

@@ -15,6 +15,7 @@ use crate::control::{
 use crate::replica::{GroupLog, NodeConfig, RestoredState};
 use crate::routing::RoutingMessage;
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
+use crate::timeline::ValueBound;
 use crate::{Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
 const STEP: Duration = Duration::from_millis(2);
@@ -31,6 +32,7 @@ pub struct Process {
 pub struct Node {
     pub process: Option<Process>,
     pub wall_origin: Timestamp,
+    timeline_bound: ValueBound,
     topology: Topology,
     pub logs: BTreeMap<GroupId, GroupLog>,
     checkpoints: BTreeMap<GroupId, Checkpoint>,
@@ -90,6 +92,13 @@ impl Cluster {
             ),
             link: ControlLink::new(LinkConfig { node: id, seed, topology }, now),
         });
+        node.process.as_mut().unwrap().link.timeline_mut().restore_bound(now, node.timeline_bound);
+    }
+
+    /// Restarts the node without its timestamp marker.
+    pub fn reboot_node(&mut self, id: NodeId) {
+        self.nodes.get_mut(&id).unwrap().timeline_bound = ValueBound::default();
+        self.restart_node(id);
     }
 
     pub fn stop_node(&mut self, id: NodeId) {
@@ -175,11 +184,13 @@ impl Cluster {
         let mut inputs = std::mem::take(&mut self.inputs);
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             let (now, mut outputs) = (self.get_now(id), Vec::new());
-            let Some(process) = &mut self.nodes.get_mut(&id).unwrap().process else { continue };
+            let node = self.nodes.get_mut(&id).unwrap();
+            let Some(process) = &mut node.process else { continue };
             for (_, plane, input) in inputs.extract_if(.., |(to, _, _)| *to == id) {
                 process.handle_input(now, plane, input, &mut outputs);
             }
             process.poll(now, id, &mut outputs);
+            node.timeline_bound = process.link.timeline().raise_bound(node.timeline_bound);
             outputs.into_iter().for_each(|output| self.execute_output(id, output));
         }
     }

@@ -190,11 +190,11 @@ fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     for id in (1..=3).map(NodeId) {
         let node = cluster.nodes.get_mut(&id).unwrap();
         node.wall_origin = node.wall_origin - 3600 * SECOND;
-        cluster.restart_node(id);
+        cluster.reboot_node(id);
     }
     let after = cluster.publish_stamp(2);
     assert!(before < after && after < before + 13 * SECOND);
-    // The timeline is over `MAX_UNSEEN_LEAD` ahead, so it waits for `CEILING_MARGIN` before its jump.
+    // The timeline is ahead of the clocks, so it waits for `CEILING_MARGIN` before its jump.
     assert!(cluster.now < restarted_at + 13 * SECOND);
     let release_delay = cluster.run_until(|it| it.is_released(3, silent));
     assert!(release_delay < 22 * SECOND);
@@ -376,7 +376,7 @@ fn resume_above_the_jumps_that_a_survivor_missed() {
     let mut cluster = Cluster::start(3);
     cluster.stop_node(NodeId(3));
     for _ in 0..9 {
-        (1..=2).for_each(|node| cluster.restart_node(NodeId(node)));
+        (1..=2).for_each(|node| cluster.reboot_node(NodeId(node)));
         cluster.publish_stamp(1);
         cluster.run_for(SECOND);
     }
@@ -386,15 +386,47 @@ fn resume_above_the_jumps_that_a_survivor_missed() {
 }
 
 #[test]
-fn bound_the_lead_of_the_timeline_in_a_crash_loop_of_all_nodes() {
+fn gain_no_lead_from_crashes_reboots_or_a_forced_recovery() {
     let mut cluster = Cluster::start(3);
-    for restart_count in 1..=12 {
-        (1..=3).for_each(|node| cluster.restart_node(NodeId(node)));
-        let lead = cluster.publish_stamp(1).duration_since(cluster.get_now(NodeId(1)).wall);
-        let limit = crate::timeline::MAX_UNSEEN_LEAD + crate::authority::CEILING_MARGIN;
-        assert!(lead <= limit, "lead={lead:?}, restart_count={restart_count}");
+    let mut previous = cluster.publish_stamp(1);
+    let mut check_stamp = |cluster: &mut Cluster, max_stall: Duration| {
+        let started_at = cluster.now;
+        let stamp = cluster.publish_stamp(3);
+        let lead = stamp.duration_since(cluster.get_now(NodeId(3)).wall);
+        let stall = cluster.now - started_at;
+        assert!(stamp > previous && lead < SECOND / 100, "stamp={stamp}, lead={lead:?}");
+        assert!(stall < max_stall, "stall={stall:?}");
+        previous = stamp;
         cluster.run_for(SECOND);
+    };
+    for _ in 0..4 {
+        for _ in 0..2 {
+            (1..=3).for_each(|node| cluster.restart_node(NodeId(node)));
+            check_stamp(&mut cluster, SECOND);
+        }
+        (1..=3).for_each(|node| cluster.reboot_node(NodeId(node)));
+        check_stamp(&mut cluster, 12 * SECOND);
     }
+    (1..=3).for_each(|node| cluster.stop_node(NodeId(node)));
+    cluster.now += 11 * SECOND;
+    (1..=3).for_each(|node| cluster.reboot_node(NodeId(node)));
+    check_stamp(&mut cluster, SECOND);
+    let wall_clock = cluster.get_now(NodeId(3)).wall;
+    cluster.recover_with_bounds(TimelineBounds { wall_clock, ..TimelineBounds::default() });
+    check_stamp(&mut cluster, 13 * SECOND);
+}
+
+#[test]
+fn resume_at_once_after_a_crash_of_all_nodes_although_the_timeline_is_ahead() {
+    let mut cluster = Cluster::start(3);
+    let (before, restarted_at) = (cluster.publish_stamp(1), cluster.now);
+    for id in (1..=3).map(NodeId) {
+        let node = cluster.nodes.get_mut(&id).unwrap();
+        node.wall_origin = node.wall_origin - 3600 * SECOND;
+        cluster.restart_node(id);
+    }
+    let after = cluster.publish_stamp(2);
+    assert!(before < after && after < before + SECOND && cluster.now < restarted_at + SECOND);
 }
 
 #[test]
@@ -578,6 +610,7 @@ fn reissue_no_sequence_number_of_a_lost_event() {
     }
     let lost = cluster.get_event_sequences();
     cluster.recover_from_last_node();
+    cluster.publish_stamp(3);
     cluster.run_for(2 * SECOND);
     let resumed = cluster.get_event_sequences();
     assert!(resumed[0] > lost[0] && resumed[1] > lost[1], "resumed={resumed:?}, lost={lost:?}");

@@ -17,7 +17,7 @@ use jovial_types::{NodeId, Timestamp};
 use self::hub::HubState;
 pub(super) use self::hub::{HubRequest, HubSummary};
 use super::clock::Clock;
-use super::replica::TimelineReplica;
+use super::replica::{TimelineReplica, ValueBound};
 use super::view::TimelineView;
 use super::{Batch, Report, ReportRequest, TimelineConfig, TimelineMessage};
 use crate::authority::CEILING_MARGIN;
@@ -33,9 +33,6 @@ const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a batch waits for exact reports before it accepts estimates.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
-/// The timeline jumps no further than this ahead of the wall clocks without first waiting as long as
-/// a jump can be. A forced recovery or a restore may know of no jump, and must skip them all.
-pub(crate) const MAX_UNSEEN_LEAD: Duration = Duration::from_secs(45);
 /// How often every replica is asked, to sample its clock and its round-trip time.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -99,6 +96,8 @@ pub struct TimelineClient {
     /// Other nodes that wait for `awaited_value`.
     also_waiting: Vec<NodeId>,
     wait: Option<Wait>,
+    /// The latest floor that only estimates gave, and when it was first seen.
+    estimated_floor: (Timestamp, Monotonic),
     /// When every replica was last asked.
     broadcast_at: Option<Monotonic>,
     peers: BTreeMap<NodeId, Peer>,
@@ -131,6 +130,7 @@ impl TimelineClient {
             forwarded_to: Vec::new(),
             also_waiting: Vec::new(),
             wait: None,
+            estimated_floor: Default::default(),
             broadcast_at: None,
             peers: BTreeMap::new(),
             reporting_until: Monotonic::ZERO,
@@ -235,6 +235,17 @@ impl TimelineClient {
     pub fn describe_replica(&self) -> Option<(Timestamp, usize)> {
         let is_replica = self.view.is_replica(self.batch.node);
         is_replica.then(|| (self.replica.value(), self.view.get_majority()))
+    }
+
+    /// Takes the bound that the previous process left. Call it before the first input.
+    pub fn restore_bound(&mut self, now: Now, bound: ValueBound) {
+        self.replica.restore_bound(now.monotonic, bound);
+    }
+
+    /// Returns the successor of `bound`, which the driver must record before it executes the outputs.
+    pub fn raise_bound(&self, bound: ValueBound) -> ValueBound {
+        let value = self.describe_replica().map_or(Timestamp::MIN, |(value, _)| value);
+        bound.cover_value(value, !self.has_estimate())
     }
 
     /// Returns the stamp to use: above `floor`, and otherwise the clock, held below the ceiling.
@@ -405,10 +416,24 @@ impl TimelineClient {
         self.proposed_value.max(self.view.floor).min(self.ceiling.previous())
     }
 
-    fn get_estimate_timeout(&self, now: Now) -> Duration {
-        match self.view.find_pending_estimate() {
-            Some(estimate) if self.get_lead(now, estimate) > MAX_UNSEEN_LEAD => CEILING_MARGIN,
-            _ => ESTIMATE_TIMEOUT,
+    /// Witnesses an overdue batch with estimates, once the jump to them adds nothing to the lead.
+    fn accept_estimates(&mut self, now: Now) {
+        let wait = self.wait.filter(|wait| wait.number > self.view.witnessed_number);
+        if wait.is_none_or(|wait| now.monotonic < wait.started_at + ESTIMATE_TIMEOUT) {
+            return;
+        }
+        let Some(bound) = self.view.find_estimated_floor() else { return };
+        if bound > self.estimated_floor.0 {
+            self.estimated_floor = (bound, now.monotonic);
+        }
+        if bound <= self.view.floor
+            || self.has_median_clock(now) && self.get_lead(now, bound).is_zero()
+            || now.monotonic >= self.estimated_floor.1 + CEILING_MARGIN
+        {
+            self.view.accept_estimates(bound);
+            // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.
+            self.request_publish(bound);
+            self.advance_clock(now, bound);
         }
     }
 
@@ -425,15 +450,8 @@ impl TimelineClient {
             |it: &Self| (it.batch.number, it.view.witnessed_number, it.view.published);
         let progress = get_progress(self);
         let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
-        if self.wait.is_some_and(|wait| {
-            wait.number > self.view.witnessed_number
-                && now.monotonic >= wait.started_at + self.get_estimate_timeout(now)
-        }) && let Some(bound) = self.view.accept_estimates()
-        {
-            // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.
-            self.request_publish(bound);
-            self.advance_clock(now, bound);
-        }
+        self.replica.adopt_estimate(now.monotonic);
+        self.accept_estimates(now);
         if is_broadcast_due && !self.view.replicas.is_empty() {
             self.broadcast_at = Some(now.monotonic);
             self.has_open_batch = true;
