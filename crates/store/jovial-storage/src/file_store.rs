@@ -73,6 +73,7 @@ impl std::fmt::Display for FileName {
 pub(crate) enum CacheKey {
     Frame(u64),
     RunInTimeOrder(u64),
+    KeySummary(u64),
 }
 
 #[derive(Clone)]
@@ -273,6 +274,16 @@ impl StoredFile {
             self.store.blocks.insert(key, payload.clone());
         }
         Some(payload)
+    }
+
+    /// Like `get_or_load`, but never waits for another thread's `load`.
+    pub fn find_or_load(
+        &self,
+        key: CacheKey,
+        load: impl FnOnce() -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        let (blocks, key) = (&self.store.blocks, (self.id, key));
+        blocks.get(&key).map_or_else(|| load().inspect(|it| blocks.insert(key, it.clone())), Ok)
     }
 
     pub fn get_or_load(

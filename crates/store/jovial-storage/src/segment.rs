@@ -127,6 +127,9 @@ impl Segment {
         if (order == Order::Key || self.bounds.is_single()) && is_often_read() {
             return None;
         }
+        // Each row's offset follows from the row before it, so the loop would wait for every miss.
+        let lines = self.buffer.iter().step_by(CACHE_LINE_BYTES);
+        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
         let mut selected = Self::default();
         for (timestamp, rows) in self.list_writes() {
             let mut offset = 0;

@@ -176,6 +176,17 @@ impl Source {
 
     /// Returns a cursor on the first update of `view` that is not below `start`, if there is one.
     pub fn open_cursor(&self, view: View, start: Option<Update<'_>>) -> Result<Option<Cursor>> {
+        self.open_cursor_until(view, start, None)
+    }
+
+    /// Like `open_cursor`, but may return `None` if that update's key is not below `end_key`, which
+    /// needs a `view` in key order.
+    pub fn open_cursor_until(
+        &self,
+        view: View,
+        start: Option<Update<'_>>,
+        end_key: Option<&[u8]>,
+    ) -> Result<Option<Cursor>> {
         let bounds = self.bounds();
         // The stored timestamps may differ from `bounds`, so a seek in key order ignores them.
         let ignore_time = |start| Update { timestamp: Timestamp::MIN, ..start };
@@ -189,9 +200,13 @@ impl Source {
         };
         let cursor = match &self.storage {
             Storage::Segment(segment) => Cursor::open_segment(segment.clone(), view, start),
-            Storage::Run { batch, run_index, replacements } => {
-                open_run(batch, *run_index, replacements, (view, start), self.is_cache_only)?
-            }
+            Storage::Run { batch, run_index, replacements } => open_run(
+                batch,
+                *run_index,
+                replacements,
+                (view, start, end_key),
+                self.is_cache_only,
+            )?,
         };
         Ok(cursor.map(|cursor| cursor.with_timestamp(self.timestamp)))
     }
@@ -201,7 +216,7 @@ fn open_run(
     batch: &BatchFile,
     run_index: usize,
     replacements: &BlockReplacements,
-    (view, start): (View, Option<Update<'_>>),
+    (view, start, end_key): (View, Option<Update<'_>>, Option<&[u8]>),
     is_cache_only: bool,
 ) -> Result<Option<Cursor>> {
     let run = &batch.runs[run_index];
@@ -217,9 +232,13 @@ fn open_run(
     let mut reader = create_reader(*section);
     reader.replacements.clone_from(replacements);
     reader.is_cache_only = is_cache_only;
+    let mut block = Bytes::new();
     if let Some(start) = &start {
         reader.seek(view.order(), start)?;
+        if let Some(end_key) = end_key {
+            block = reader.narrow_to_range(start.key, end_key)?;
+        }
     }
     let bounds = if view == View::Net { TimeBounds::ALL } else { run.bounds };
-    Cursor::open_blocks(Default::default(), reader, bounds, view.order(), start)
+    Cursor::open_blocks(block, reader, bounds, view.order(), start)
 }

@@ -3,6 +3,7 @@
 //! An owner has up to two runs in a file. Its *base* run has the sum of the updates at or below its
 //! since, at `Timestamp::MIN`. Its *history* run has the later updates.
 
+mod key_summary;
 mod section;
 
 use std::collections::BTreeSet;

@@ -13,8 +13,9 @@ use bytes::{Buf, BufMut, Bytes};
 use jovial_types::{KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::key_summary::{RangeLocation, locate_range, summarize_block};
 use crate::error::{Result, StorageError};
-use crate::file_store::{FileWriter, StoredFile};
+use crate::file_store::{CacheKey, FileWriter, StoredFile};
 use crate::frame::{self, FrameHandle, PREFIX_BYTES};
 use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
@@ -204,6 +205,39 @@ impl SectionReader {
         }
         (self.next_block_index, self.cached_block_count) = (low, CACHED_BLOCKS_PER_SEEK);
         Ok(())
+    }
+
+    /// After a `seek` to `start` in key order, skips further rows below it, or all rows if none is in
+    /// `start..end`. Returns the updates that precede those of `read_next_block`.
+    pub fn narrow_to_range(&mut self, start: &[u8], end: &[u8]) -> Result<Bytes> {
+        let is_small = self.section.byte_count < self.file.store.tuning.block_bytes as u64 / 4;
+        if is_small || self.replacements.is_some() {
+            return Ok(Bytes::new());
+        }
+        let Some(handle) = self.locate_next_block()? else { return Ok(Bytes::new()) };
+        self.cached_block_count -= 1;
+        // A block that is read only for its summary would evict ten summaries.
+        let mut loaded_block = None;
+        let summary = self.file.find_or_load(CacheKey::KeySummary(handle.offset), || {
+            let summary = summarize_block(loaded_block.insert(self.read_frame(handle, false)?));
+            summary.ok_or_else(|| self.describe_corruption("malformed block"))
+        })?;
+        let is_absent = match locate_range(&summary, start, end) {
+            RangeLocation::From(offset) => {
+                let load_block = || loaded_block.map_or_else(|| self.read_frame(handle, false), Ok);
+                let block = self.file.find_or_load(CacheKey::Frame(handle.offset), load_block)?;
+                return Ok(block.slice(offset..));
+            }
+            RangeLocation::Absent => true,
+            RangeLocation::Later => {
+                self.next_block_index < self.section.block_count as usize
+                    && self.read_index_entry(self.next_block_index)?.key_prefix > get_prefix(end)
+            }
+        };
+        if is_absent {
+            self.skip_to_end();
+        }
+        Ok(Bytes::new())
     }
 
     /// In time order, returns about the size of the blocks that start at `timestamp`.

@@ -251,7 +251,8 @@ fn read_contents(mut data: PinnedData, query: &Query, page: &mut PageBuilder<'_>
         let source_count = sources.len();
         let is_in_range = |key: &[u8]| target.range.contains(key);
         for source in narrow_sources(sources, query, &target.range, Order::Key, is_in_range) {
-            let cursor = source.open_cursor(choose_view(&source, timestamp), Some(start))?;
+            let (view, end_key) = (choose_view(&source, timestamp), target.range.end.as_deref());
+            let cursor = source.open_cursor_until(view, Some(start), end_key)?;
             merge.add_input(cursor, target_index, target.range.end.clone());
         }
         let is_last_target = target_index as usize + 1 == query.targets.len();
