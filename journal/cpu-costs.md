@@ -24,7 +24,7 @@ TLS reads of 64 KiB, the sizing of connections' buffers, the hash table of lease
 
 ## Wrong guesses
 
-- **The allocator** had 8% of the data thread, and a cache in front of it saved 3%. That does not pay for unsafe code, so it is in `experiments/thread-cache`.
+- **The allocator** had 8% of the data thread, and a cache in front of it saved 3%. That did not seem to pay for unsafe code. It was [adopted later](few-cores.md).
 - **Checkpoints do not coincide** within a node, since each tick takes only the largest log. That is from reading the code.
 - **Scanning short distances** instead of searching them left the search for the lowest of 30 million holds at 70 millicores, against 78. It waits for memory, not for branches, and was not kept.
 
@@ -54,7 +54,7 @@ In `quarter.toml` a node sends about 8,500 messages a second to other nodes. A t
 | An idle node of 48 takes 25 millicores | 54, with the messages being counted | It sends about 350 messages a second: 130 of Raft, 114 pings and pongs, and 90 for the timeline's probes |
 | A commit p99 of 25 ms with 30 million holds | 92 ms | A checkpoint takes about 60 ms on the data thread, and a batch of lowest holds 11 ms, at most 38. The owners need over 6 cores themselves |
 
-The last needs checkpoints that encode shared copies of the hold sets on another thread, and an index from a collection to its holders.
+[few-cores.md](few-cores.md) has the later work on these.
 
 ## The default memory limit
 
