@@ -108,3 +108,35 @@ loss that it detected needs the same faults to go unnoticed. The copy removes th
 | Store cores | 5.31, 5.02, 4.93 | 5.54, 5.36, 5.11 |
 
 That is 0.4 ms of the commit for a quarter of a core. The target of 2.5 and 5 ms is missed. The single sync, on another day's machine, had a commit p50 of 2.0.
+
+## Both writes in one system call
+
+With `O_DIRECT` and `O_DSYNC`, one thread can start the record and its copy together, and each file still gets its own sync. **It is faster, and is not in the product.**
+`experiments/log-engines/direct-writes.patch` has it, on `io_uring`.
+
+`experiments/log-engines/syncs.c` writes 4 KiB in a loop, in three processes that share the disk of an idle machine. Each cell has three runs.
+
+| Method | p50, µs | CPU time of the process, µs |
+|---|---|---|
+| One file, for comparison | 242, 213, 256 | 61, 63, 57 |
+| Two threads (the product) | 368, 339, 419 | 140, 154, 161 |
+| Two threads with `O_DIRECT` | 331, 323, 418 | 141, 125, 152 |
+| Both writes submitted with `O_DSYNC` | 286, 283, 325 | 37, 36, 42 |
+| Both submitted, then two `fdatasync`s in sequence | 427, 351, 478 | 81, 80, 71 |
+| Both submitted, then both syncs submitted | 381, 294, 373 | 47, 42, 44 |
+
+`brief.toml` on 3 nodes with TLS, for 7 s, alternated:
+
+| | Two threads | The patch | The patch without `io_uring`, which starts a thread for each copy |
+|---|---|---|---|
+| Commit p50, ms | 2.84, 2.86, 2.74 | 2.60, 2.56, 2.52 | 2.81 |
+| Visible p50 | 3.94, 4.13, 3.80 | 4.09, 3.66, 3.58 | 3.86 |
+| Store cores | 3.41, 3.35, 3.39 | 2.86, 2.90, 2.90 | 3.64 |
+| Busy cores of the machine | 7.4, 7.3, 7.6 | 8.0, 7.1, 6.7 | 8.4 |
+
+It gains a quarter of a millisecond. Part of the half core only moves to the kernel's workers, which run the syncs. Against that:
+
+- **The fault tests cannot see such a write.** They delay, fail, tear and undo the log's writes by interposing `pwrite` and `fdatasync`. Each variant that keeps both
+  calls for both files needs a second thread or two flushes in sequence. The tests would first need a faulty block device.
+- The default seccomp profiles of containers may refuse `io_uring`, and the fallback costs more than the present design.
+- Linux's older asynchronous I/O needs no such permission, but a process that has used it closes its sockets 59 to 79 ms after a `SIGKILL`, against 0.4. That would triple the failover.
