@@ -11,7 +11,10 @@ mod fair_queue;
 mod keepalive;
 mod scheduler;
 
-pub use batching::{BatchPolicy, LoadMeter, MAX_ROUND_INTERVAL, MIN_PAUSE, ThreadTimes};
+pub use batching::{
+    BatchPolicy, LoadMeter, MAX_ROUND_INTERVAL, MIN_OFFLOADED_ROUND_INTERVAL, MIN_PAUSE,
+    ThreadTimes,
+};
 pub use chunk_queue::{ChunkQueue, Divisible};
 pub use credit_window::{CreditWindow, MAX_SMALL_MESSAGE_BYTES};
 pub use failure_detector::{FailureDetector, RunningClock};

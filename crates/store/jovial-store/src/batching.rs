@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_core::{Monotonic, PlaneKind};
-use jovial_link::{BatchPolicy, LoadMeter, MIN_PAUSE, ThreadTimes};
+use jovial_link::{BatchPolicy, LoadMeter, MIN_OFFLOADED_ROUND_INTERVAL, MIN_PAUSE, ThreadTimes};
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle};
@@ -17,9 +17,6 @@ use crate::clock::Clock;
 
 /// How late a sleep ends on a free CPU: the kernel's timer slack, and the wake-up.
 const SLEEP_TOLERANCE: Duration = Duration::from_micros(150);
-/// The least interval between rounds while other threads help the data thread. Each round wakes most of them,
-/// and the data thread would spend what they save it on smaller rounds. See journal/data-threads.md.
-const MIN_OFFLOADED_ROUND_INTERVAL: Duration = Duration::from_micros(1500);
 
 pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock").into()
@@ -51,6 +48,7 @@ impl Batching {
 
     pub fn get_policy(&self) -> BatchPolicy {
         let mut policy = self.meter.lock().policy();
+        policy.has_spare_cpu &= self.has_helper_threads;
         if policy.should_offload && self.has_helper_threads {
             policy.round_interval = policy.round_interval.max(MIN_OFFLOADED_ROUND_INTERVAL);
         }

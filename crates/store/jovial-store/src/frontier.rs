@@ -19,6 +19,8 @@ use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
 use crate::member::Member;
 
+/// The thread that runs nothing but the publisher.
+pub const THREAD_NAME: &str = "frontier";
 /// A connection gets no frames while more than this is queued for it.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 /// A round of frames to this many takes about a millisecond.
@@ -42,12 +44,14 @@ pub struct FrontierDriver {
     limits: Arc<ClientLimits>,
     senders: FxHashMap<ConnectionId, FrameSender>,
     congested: Vec<ConnectionId>,
+    /// After a round of frames, the earliest time for the next.
+    next_round_at: Option<Monotonic>,
 }
 
 impl FrontierDriver {
     pub fn new(counters: Arc<Counters>, limits: Arc<ClientLimits>) -> Self {
         let (publisher, senders, congested) = Default::default();
-        Self { publisher, counters, limits, senders, congested }
+        Self { publisher, counters, limits, senders, congested, next_round_at: None }
     }
 
     /// Runs until the process exits. Keeps `has_many_subscribers` set while a round would delay commits.
@@ -56,6 +60,14 @@ impl FrontierDriver {
             let deadline = member.clock.to_instant(self.send_due_frames(&member));
             let is_above_limit = self.publisher.subscriber_count() > MAX_INLINE_SUBSCRIBERS;
             has_many_subscribers.store(is_above_limit, Ordering::Relaxed);
+            if let Some(next_round_at) = self.next_round_at.take()
+                && std::thread::current().name() == Some(THREAD_NAME)
+            {
+                // The runtime's timers round up to 1 ms, and each update would cost the data thread a wake-up.
+                std::thread::sleep(next_round_at.saturating_sub(member.clock.read_monotonic()));
+                tokio::task::yield_now().await;
+                continue;
+            }
             let arrival = poll_fn(|context| member.frontier_events.poll_nonempty(context));
             let _ = tokio::time::timeout_at(deadline.into(), arrival).await;
         }
@@ -79,6 +91,7 @@ impl FrontierDriver {
         if let Some(demand) = self.publisher.take_demand() {
             member.planes.update(|plane: &mut DataPlane| plane.set_frontier_demand(demand));
         }
+        self.next_round_at = (!frames.is_empty()).then_some(now + min_round_interval);
         for (caller, frame) in frames {
             self.send_frame(caller, Ok(Response::Frontier(frame)));
         }

@@ -114,7 +114,10 @@ impl Member {
             frontier.run(member.clone(), has_many_subscribers.clone()),
             runtimes.frontier.clone(),
             move || {
-                has_many_subscribers.load(Ordering::Relaxed) || batching.get_policy().should_offload
+                let policy = batching.get_policy();
+                policy.has_spare_cpu
+                    || policy.should_offload
+                    || has_many_subscribers.load(Ordering::Relaxed)
             },
         ));
         let (report_failure, log_failure) = oneshot::channel();

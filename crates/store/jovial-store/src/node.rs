@@ -103,7 +103,7 @@ impl Runtimes {
             next_client_index: AtomicUsize::new(0),
             control: batching.start_runtime(PlaneKind::Control, "control")?,
             relay_writer: select_runtime("relay-writer")?,
-            frontier: select_runtime("frontier")?,
+            frontier: select_runtime(crate::frontier::THREAD_NAME)?,
             link: select_runtime("link")?,
             clients: (0..config.client_threads.max(1))
                 .map(|_| select_runtime("client"))
