@@ -64,20 +64,20 @@ It pays a second round trip, for the reports, and sets the p99. The first three 
 
 ### Witnesses
 
-**They are not in the product.** `experiments/round-trips/witnesses.patch` has the code, a model, a planted bug and the docs. With it, one seed of the simulator's
-`commit_on_slow_networks_with_short_timeouts_and_low_limits` waits 5.9 s for a commit, against a limit of 5 s, and 2.0 s without witnesses. There a node's links become narrow just after
-another's were. It stays the leader of partition 2 for 5.8 s, and the commits on that partition wait until it steps down. The mechanism is not known. In 30 more zoned seeds of that fault with timeouts of 300 ms,
-the longest waits were 6.3, 4.7 and 3.7 s with witnesses, and 3.5, 2.2 and 2.2 s without, so they probably contribute.
+They were first withheld. With them, one seed of the simulator's
+`commit_on_slow_networks_with_short_timeouts_and_low_limits` waited 5.9 s for a commit, against a limit of 5 s, and 2.0 s without witnesses. There a node's links became narrow just after
+another's, and it stayed a leader for 5.8 s. With [the faster replacement of such a leader](slow-nodes.md), the test passes unchanged.
 
 A fourth idea was to stamp at once and validate the stamp against the floor in the followers' acknowledgements. It fails under load. A follower hears of the request half a round trip
 after the stamp, and its value has moved on by as much, so every stamp would be too low. Stamping ahead only moves all values ahead. The timestamp has to be chosen in another zone, and
 logged there, so that recovery finds the one that was acknowledged. The `witnesses` model loses an acknowledged timestamp without that.
 
-A transaction on two partitions already does this. So the client adds an empty first part, a *witness*, on a partition that another zone leads. The store has one new rule: the first part takes the floor,
-not the lowest. The objection to that above no longer holds, since the digest in a transaction's id covers the order of its parts.
+A transaction on two partitions already does this. So the client adds an empty part, a *witness*, on a partition that another zone leads. The store has one new rule: the attempt may name the participant that takes
+the floor. The objection to a client's choice above no longer holds, since the digest in a transaction's id covers it.
 
 | Alternative | Why not |
 |---|---|
+| The first part takes the floor | That was the prototype. Clients do not sort their parts, so during a rolling upgrade an old leader of the first part and a new leader of the lowest would both skip the floor. Found by reading |
 | The gateway adds the witness | Two sends of one attempt could get different participants, and so two commit timestamps |
 | Followers refuse an entry with a low stamp | The leader could not tell after a restart whether a failed follower had accepted it |
 | A value is published only once every leader has it | Any failure would stall all partitions until the failed node's were fenced |
@@ -94,6 +94,18 @@ not the lowest. The objection to that above no longer holds, since the digest in
 | Rows at a listener, p50 / p99 | 1.70 / 3.33 | 1.79 / 2.85 |
 | Latest read p99 | 1.77-1.85 | 2.29-2.30 |
 | Store cores | 5.55-5.63 | 5.76-5.81 |
+
+The product's version, by itself, in three alternated runs of 8 s, in milliseconds:
+
+| | Without witnesses | With them |
+|---|---|---|
+| Commit p99 | 47.2, 44.4, 44.4 | 27.9, 27.3, 27.7 |
+| Longest commit | 65, 48, 51 | 160, 164, 159 |
+| Visible p99 | 47.6, 44.7, 44.7 | 43.0, 42.5, 42.7 |
+| Latest read p99 | 37.7, 33.9, 34.3 | 45.7, 44.5, 45.0 |
+| Append with rows, p99 | 57.7, 54.6, 54.9 | 56.0, 54.4, 55.5 |
+
+The longest commit was not traced. It is probably one read-then-write transaction of that seed, which meets an undecided write and then takes a lock.
 
 On 12 shared cores, witnesses alone took the commit p99 from 2.88 to 2.31, and the visible p99 from 2.92 to 2.62, in one run each.
 

@@ -20,7 +20,7 @@ use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
 use crate::read::StalenessBounds;
 use crate::retry::Effect;
-use crate::transaction::RecentCommits;
+use crate::transaction::{RecentCommits, WitnessSuspension};
 use crate::transport::{Call, Failure, Router, extract_response};
 
 /// How long a long poll of the authority or the catalog waits for a change.
@@ -50,6 +50,7 @@ pub(crate) struct Shared {
     pub names: NameCache,
     pub leases: LeaseRegistry,
     pub recent_commits: RecentCommits,
+    pub witness_suspension: WitnessSuspension,
     pub staleness: StalenessBounds,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
@@ -108,6 +109,7 @@ impl Client {
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
             recent_commits: RecentCommits::default(),
+            witness_suspension: WitnessSuspension::default(),
             staleness: StalenessBounds::default(),
             clock: Arc::default(),
             counters: Arc::default(),

@@ -101,6 +101,9 @@ pub struct TransactionPart {
     pub started_at: Timestamp,
     /// Set in every part if the attempt is a batch of an ordered stream.
     pub batch: Option<Box<StreamBatch>>,
+    /// The participant that waits for a floor, or `None` for the lowest. It is the same in every part, and
+    /// needs cluster version 6.
+    pub floor_partition: Option<GroupId>,
 }
 
 impl TransactionPart {

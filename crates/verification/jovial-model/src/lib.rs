@@ -33,6 +33,7 @@ mod streams;
 mod timeline;
 mod trailing_holds;
 mod votes;
+mod witnesses;
 
 /// Returns whether the set `mask` has the element `index`.
 fn contains_bit(mask: u8, index: usize) -> bool {

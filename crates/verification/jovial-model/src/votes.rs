@@ -16,8 +16,8 @@ const REVEALED: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
-    /// The participant with the lowest id takes the floor, whatever the order of a copy's parts.
-    TakeFloorAtLowestParticipant,
+    /// One participant takes the floor. `witnesses` has copies that name different ones.
+    TakeFloorAtOneParticipant,
     TakeFloorForPrecondition,
     AwaitEveryYes,
     CountEachParticipantOnce,
@@ -121,7 +121,7 @@ impl Scenario {
         steps: &mut Steps<'_, State>,
     ) {
         let has_precondition = contains_bit(self.precondition_mask, partition);
-        let takes_floor = partition == 0 && rules.has(TakeFloorAtLowestParticipant)
+        let takes_floor = partition == 0 && rules.has(TakeFloorAtOneParticipant)
             || has_precondition && rules.has(TakeFloorForPrecondition);
         let floor = REVEALED * u8::from(takes_floor);
         for proposal in state.machines[partition].closed.max(floor) + 1..=MAX_TIMESTAMP {
@@ -271,7 +271,7 @@ fn release_tables_once_outcome_is_fixed() {
 #[test]
 fn fail_without_each_rule() {
     assert_each_rule_needed(&[
-        (BLIND, Property::RealTimeOrder, &[TakeFloorAtLowestParticipant, CommitAtHighestProposal]),
+        (BLIND, Property::RealTimeOrder, &[TakeFloorAtOneParticipant, CommitAtHighestProposal]),
         (CONDITIONAL, Property::ValidPrecondition, &[TakeFloorForPrecondition]),
         (
             BLIND,

@@ -21,6 +21,7 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
     match request {
         DataRequest::Commit { parts, .. } => {
             validate_transaction(parts)?;
+            check_floor_partition(parts)?;
             check_timestamp_count(parts)
         }
         DataRequest::Mutate { mutation, .. } => validate_mutation(mutation),
@@ -49,11 +50,25 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
 pub fn validate_share(share: &Transaction) -> Result<()> {
     if share.participants.len() < 2
         || !share.participants.contains(&share.part.partition)
+        || share.part.floor_partition.is_some_and(|it| !share.participants.contains(&it))
         || !share.participants.iter().all(|participant| participant.is_partition())
     {
         return Err(Error::invalid(format!("invalid participants: {:?}", share.participants)));
     }
     validate_transaction(std::slice::from_ref(&share.part))
+}
+
+/// Checks that one of the nonempty `parts` waits for a floor.
+fn check_floor_partition(parts: &[TransactionPart]) -> Result<()> {
+    let named = parts[0].floor_partition;
+    if parts.iter().any(|part| part.floor_partition != named)
+        || named.is_some_and(|named| parts.iter().all(|part| part.partition != named))
+    {
+        let message =
+            format!("every part must name the same participant: floor_partition={named:?}");
+        return Err(Error::invalid(message));
+    }
+    Ok(())
 }
 
 fn check_limit(name: &str, value: usize, limit: usize) -> Result<()> {
@@ -271,4 +286,18 @@ fn validate_read(read: &ReadRequest) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn require_every_part_to_name_the_same_participant_for_the_floor() {
+    let is_valid = |named: [Option<u32>; 2]| {
+        let build_part = |(partition, named): (u32, Option<u32>)| TransactionPart {
+            partition: GroupId(partition),
+            floor_partition: named.map(GroupId),
+            ..TransactionPart::default()
+        };
+        check_floor_partition(&Vec::from_iter((2..).zip(named).map(build_part))).is_ok()
+    };
+    assert!(is_valid([None; 2]) && is_valid([Some(3); 2]));
+    assert!(![[Some(4); 2], [Some(3), None], [Some(3), Some(2)]].into_iter().any(is_valid));
 }

@@ -220,10 +220,11 @@ impl Transaction {
     }
 
     /// Returns whether this share's stamp must be above a floor. The commit is at the highest
-    /// proposal, so one participant suffices, which is the same in every copy of the attempt. A
-    /// precondition needs one too, since the stamp must be above its read timestamp.
+    /// proposal, so one participant suffices. The digest covers `floor_partition`, so that is the same in every
+    /// copy of the attempt. A precondition needs one too, since the stamp must be above its read timestamp.
     pub fn needs_floor(&self) -> bool {
-        self.participants.iter().all(|other| self.part.partition <= *other)
+        let lowest = self.participants.iter().min().copied();
+        self.part.floor_partition.or(lowest).is_none_or(|it| it == self.part.partition)
             || !self.part.preconditions.is_empty()
     }
 }
