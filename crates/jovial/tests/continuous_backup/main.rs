@@ -416,7 +416,7 @@ async fn restore_idempotency_keys_and_sources_off_the_timeline_into_a_successor(
     cluster.run(&["init", "--from-backup", &location]);
     cluster.run(&["restore", &location]);
     let read = &cluster.run(&["read", "t/_idempotency"])[0];
-    let margin_micros = jovial_backup::CLOCK_MARGIN.as_micros() as u64;
+    let margin_micros = 5_000_000;
     assert!(read["timestamp"].as_u64().unwrap() > commits[1] + margin_micros);
     let get_commit = |row: &Value| {
         let record: Value = serde_json::from_str(row["value"].as_str().unwrap()).unwrap();
