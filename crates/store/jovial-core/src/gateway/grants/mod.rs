@@ -19,7 +19,8 @@ pub const RATE_PERIOD: Duration = Duration::from_millis(50);
 /// A leader is saturated if three quarters of its writes take this much more than twice the base latency.
 /// A node reaches its peak only with large batches, which take far longer than its base latency.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// Bulk work, or a dominant tenant, may add this much to the slowest tenth of the other tenants' writes.
+/// Bulk work, or a dominant tenant, may add this much to the slowest tenth of the other tenants' writes,
+/// or double their usual latency. On a busy machine that varies by far more than this from one interval to the next.
 const MAX_INTERFERENCE_DELAY: Duration = Duration::from_millis(8);
 /// Bulk writes are limited for their own sake once they take this long.
 const MAX_BULK_LATENCY: Duration = Duration::from_millis(400);
@@ -150,7 +151,7 @@ impl UsualLatency {
         is_least: bool,
     ) -> f64 {
         let Some(tail) = tail else { return 0.0 };
-        let target = base.max(self.0) + MAX_INTERFERENCE_DELAY;
+        let target = (base.max(self.0) + MAX_INTERFERENCE_DELAY).max(2 * self.0);
         if !is_present || is_least {
             self.0 = (7 * self.0 + tail) / 8;
         } else if tail < self.0 {

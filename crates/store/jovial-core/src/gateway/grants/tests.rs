@@ -16,6 +16,8 @@ struct Model {
     round_trip: Duration,
     /// Is added to a third of the requests.
     jitter: Duration,
+    /// A share of it, which changes every 50 ms, is added to all requests.
+    noise: Duration,
     cost_per_step: u64,
     busy_until: Monotonic,
     in_flight: Vec<(Monotonic, Work)>,
@@ -39,6 +41,7 @@ impl Model {
             delay: Duration::from_millis(delay_ms),
             round_trip: Duration::from_millis(delay_ms) / 2,
             jitter: Duration::ZERO,
+            noise: Duration::ZERO,
             cost_per_step,
             busy_until: Monotonic::ZERO,
             in_flight: Vec::new(),
@@ -52,7 +55,9 @@ impl Model {
             self.busy_until.max(self.now) + STEP * cost as u32 / self.cost_per_step as u32;
         let work = self.controller.begin_work(self.now, NodeId(1), charge).unwrap();
         let jitter = self.jitter * u32::from(self.now.as_millis().is_multiple_of(3));
-        self.in_flight.push((self.busy_until + self.delay + jitter, work));
+        let noise_percent = (self.now.as_millis() / 50).pow(3) % 101;
+        let noise = self.noise * noise_percent as u32 / 100;
+        self.in_flight.push((self.busy_until + self.delay + jitter + noise, work));
         self.busy_until + self.delay - self.now
     }
 
@@ -249,4 +254,12 @@ fn serve_writes_before_reads_without_starving_them() {
         let is_expected = served[0] >= min_served[0] && served[1] >= min_served[1];
         assert!(is_expected, "offered={offered:?}, served={served:?}");
     }
+}
+
+#[test]
+fn keep_dominant_share_while_latency_of_others_varies_for_other_reasons() {
+    let mut model = Model::new(50, 10);
+    model.noise = Duration::from_millis(100);
+    let summary = model.run_load(WorkClass::Write, 1, 4);
+    assert!(summary.busy_percent >= 90, "{summary:?}");
 }
