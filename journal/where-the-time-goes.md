@@ -80,3 +80,31 @@ No machine was busy for more than 1.63 cores. The skeleton kept one busy for 0.8
 
 **Second question for 48 machines.** What does each of these gain where a hop costs 8 ms: a gateway in the leader's column, voters without clients, no hubs, and credits that
 allow for noise? Voters are dedicated only from 32 nodes on, and one machine gives a hop neither that cost nor its packets' cost.
+
+## What the table led to
+
+Each row is one run of the steady load, for 15 s. Rows of one block ran on the same machines, in this order. There was no budget for three runs of each,
+and the hosts' contention changed within minutes, so the medians are more reliable than the p99. The variants that were not kept are in `experiments/small-machines/hops.patch`.
+
+| Variant | To the leader; floor; reply, p50 | Commit p50 / p99 | Credits at the gateway, p99 | Visible p99 of the median second | A hub's packets a second |
+|---|---|---|---|---|---|
+| **The skeleton had 42 / 84** | | | | | |
+| No change | 13; 14; 12 | 77 / 196 | 12 | 280 | 9,300 |
+| Columns, and voters without clients | 11; 12; 10 | 76 / 620 | 469 | 611 | 7,800 |
+| That without hubs | 11; 6.4; 8.9 | 69 / 327 | 256 | 600 | 14,200 |
+| Voters without clients | 14; 10; 13 | 80 / 299 | 72 | 351 | 7,900 |
+| That without hubs, and syncs 4 ms apart instead of 8 | 15; 6.8; 10 | 76 / 483 | 53 | 389 | 12,300 |
+| **The skeleton had 53 / 155** | | | | | |
+| Columns, voters without clients, and the wider allowance | 15; 15; 15 | 104 / 356 | 14 | 585 | 6,800 |
+| That with the read threads at a nice value of 10 | 16; 14; 15 | 108 / 471 | 21 | 901 | 7,400 |
+| No change | 21; 24; 20 | 143 / 4,612 | 3,239 | Calls failed | 7,600 |
+
+- **Credits were the tail.** A leader limits its dominant tenant when the others' p90 is 8 ms above its usual value. Here that p90 is about 100 ms, and varies by far more than 8 from one
+  interval to the next, so the limit kept falling to its least. It may now double. **Wrong guess: that columns could only help.** They put a tenant's writes on a third of the gateways, each of which has
+  its own limit, and made that tail three times as long until the allowance changed. The cost is that a noisy tenant can double the latency of others, where that is above 8 ms.
+- **Columns** save a commit 10 ms on the way to its leader and 7.5 on the way back, measured within one run. Only 54% of the commits took such a gateway, against 32% by chance, probably since a client
+  prefers any gateway whose pings were prompt. That preference stays: it left the slowest machines 0.2% to 0.9% of the commits, and the fastest 6%.
+- **Voters without clients** halve the CPU time of a hub's data thread, and shortened the floor by 2 to 9 ms. The other 43 nodes were no busier.
+- **No hubs** would save 6 ms more, but a voter then sends 14,000 packets a second, which grows with the cluster. **More syncs** saved 2.5 ms for 60 millicores, which these machines lack. **A lower priority
+  for reads** changed nothing in the burst. None of the three was kept.
+- **The last controller** was mostly on a client machine that its host starved. One of the 18 lost 5.2 of its 8 cores, and had the last controller for 59% of the commits.

@@ -6,8 +6,8 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use jovial_proto::control::{NodeState, Topology};
-use jovial_types::NodeId;
+use jovial_proto::control::{NodeEntry, NodeState, Topology};
+use jovial_types::{GroupId, NodeId};
 use tokio::time::Instant;
 
 use super::link::LinkStatus;
@@ -42,6 +42,7 @@ pub(crate) struct Gateway {
     pub link: Arc<Link>,
     /// Gateways that are equally near have the same tier. Lower is nearer.
     pub tier: u32,
+    pub column: Option<usize>,
     /// Calls prefer such a gateway to an equally near one.
     pub is_steady: bool,
 }
@@ -164,6 +165,7 @@ impl GatewaySelector {
             node: peers[*index].node,
             link: peers[*index].link.clone(),
             tier: plan.ranking.iter().find(|it| it.0 == *index).map_or(0, |it| it.1),
+            column: candidates[*index].column,
             is_steady: peers[*index].status.is_steady(),
         };
         router.publish_gateways(gateways.iter().map(build_gateway).collect());
@@ -204,13 +206,20 @@ impl GatewaySelector {
     }
 
     fn list_candidates<'a>(&self, topology: &'a Topology, peers: &[Peer]) -> Vec<Candidate<'a>> {
+        let voters = topology.get_group(GroupId::AUTHORITY).map_or(&[][..], |it| &it.replicas);
+        let columns = &topology.estimate_columns();
+        let has_grid = columns.iter().any(Option::is_some);
         let build_candidate =
-            |(entry, Peer { node, status, .. }): (&'a jovial_proto::control::NodeEntry, &Peer)| {
+            |((entry, column), Peer { node, status, .. }): ((&'a NodeEntry, &Option<_>), &Peer)| {
+                // Every commit waits for such nodes three times, so they should have no other work.
+                let is_dedicated_voter = has_grid && column.is_none() && voters.contains(node);
                 let is_outdated =
                     status.phase == Phase::Closed && status.attempted_at < self.recovered_at;
                 Candidate {
                     zone: &entry.zone,
-                    priority: mix_bits(self.seed ^ u64::from(node.0)),
+                    column: *column,
+                    priority: u64::from(is_dedicated_voter) << 63
+                        | mix_bits(self.seed ^ u64::from(node.0)) >> 1,
                     is_draining: entry.state != NodeState::Active,
                     distance: status.distance.clone(),
                     phase: status.phase,
@@ -218,7 +227,7 @@ impl GatewaySelector {
                     attempted_at: status.attempted_at,
                 }
             };
-        topology.nodes.iter().zip(peers).map(build_candidate).collect()
+        topology.nodes.iter().zip(columns).zip(peers).map(build_candidate).collect()
     }
 
     /// Returns the best nodes that are not suspected. If none of those responds, returns the best that do.
@@ -230,8 +239,8 @@ impl GatewaySelector {
         suspicions: &[Suspicion],
     ) -> Vec<usize> {
         let take_best = |is_usable: &dyn Fn(&usize) -> bool| {
-            let indexes = plan.ranking.iter().map(|(index, _)| *index).filter(is_usable);
-            selection::take_members(candidates, indexes, self.gateway_count)
+            let ranking = plan.ranking.iter().copied().filter(|(index, _)| is_usable(index));
+            selection::take_members(candidates, ranking, self.gateway_count)
         };
         let is_responsive = |index: &usize| peers[*index].status.is_responsive();
         let trusted = take_best(&|index| {

@@ -171,6 +171,12 @@ impl Destination {
         group.map_or(0, |group| group.0 as usize)
     }
 
+    /// Returns the leader that a gateway forwards the request to, unless the gateway must not depend on it.
+    pub fn find_forwarding_target(&self, topology: &Topology) -> Option<NodeId> {
+        let group = self.groups.first().filter(|_| self.affinity != Affinity::FirstGateway)?;
+        topology.get_group(*group).map(get_leader)
+    }
+
     /// Returns the cost of a send to `node`, which is in `tier` of distance. Lower is better.
     pub fn get_cost(&self, topology: &Topology, node: NodeId, tier: u32) -> (u32, u32) {
         let get_role_cost =

@@ -58,6 +58,8 @@ pub(crate) struct Router {
 #[derive(Default)]
 struct State {
     topology: Arc<Topology>,
+    /// For each node of `topology`.
+    columns: Vec<Option<usize>>,
     /// By address: the configured seeds and the nodes of `topology`.
     links: BTreeMap<String, Arc<Link>>,
     nodes: FxHashMap<NodeId, Arc<Link>>,
@@ -257,13 +259,17 @@ impl Router {
         let ranking = destination.read.map(|read| state.replica_policy.rank_replicas(now, read));
         let (offset, count) = (destination.get_gateway_offset(), state.gateways.len());
         let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
+        let leader = destination.find_forwarding_target(&state.topology);
+        let leader_column =
+            leader.and_then(|it| state.columns[state.topology.find_node_index(it)?]);
         let best = gateways.min_by_key(|gateway| {
             let (tier, rank) = match &ranking {
                 Some(ranking) => (gateway.tier, ranking.get_rank(&state.topology, gateway.node)),
                 None => {
                     let (tier, cost) =
                         destination.get_cost(&state.topology, gateway.node, gateway.tier);
-                    (tier, (cost, 0))
+                    let needs_transit = leader_column.is_some() && gateway.column != leader_column;
+                    (tier, (cost, needs_transit.into()))
                 }
             };
             // The leader serves such a request whichever gateway takes it.
@@ -460,6 +466,7 @@ impl Router {
             let ids = topology.find_node(address).map(|node| node.id).zip(highest_id);
             link.set_expected_node(ids.map(|(id, highest_id)| ExpectedNode { id, highest_id }));
         }
+        state.columns = topology.estimate_columns();
         state.topology = Arc::new(topology);
         state.hints_expire_at = Some(Instant::now() + add_jitter(MAX_HINT_AGE));
         self.dialer.link_changed.notify_one();

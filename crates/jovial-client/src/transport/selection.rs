@@ -4,6 +4,8 @@
 //! client (rendezvous hashing). The gateways are the first that work. So clients spread evenly
 //! over equally near nodes, and a node that fails, returns or joins moves only its own share. The last
 //! gateway is in another zone than the rest, so that the loss of a zone leaves a witness and needs no handshake.
+//!
+//! On a grid, equally near gateways are in different columns, so that one of them has a link to any leader.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -15,6 +17,8 @@ use tokio::time::Instant;
 const DISTANCE_TOLERANCE: Duration = Duration::from_millis(2);
 /// A new client compares this many nodes at once.
 const MAX_SURVEY_COUNT: usize = 5;
+/// This many further nodes of the ranking are searched for the columns.
+const COLUMN_SEARCH_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -27,6 +31,8 @@ pub enum Phase {
 #[derive(Clone, Debug)]
 pub struct Candidate<'a> {
     pub zone: &'a str,
+    pub column: Option<usize>,
+    /// Lower is better.
     pub priority: u64,
     pub is_draining: bool,
     /// The bounds of the round trip without queueing.
@@ -96,13 +102,28 @@ pub fn plan_survey(candidates: &[Candidate]) -> Vec<usize> {
     ordered.into_iter().take(MAX_SURVEY_COUNT).map(|(.., index)| index).filter(is_closed).collect()
 }
 
-/// Returns the first `count` of `indexes`. If they share a zone, the last is the first of another, if there is one.
+/// Returns the first `count` indexes of `ranking`, but within a tier those of a new column first. If they share
+/// a zone, the last is the first of another, if there is one.
 pub fn take_members(
     candidates: &[Candidate],
-    mut indexes: impl Iterator<Item = usize>,
+    mut ranking: impl Iterator<Item = (usize, u32)>,
     count: usize,
 ) -> Vec<usize> {
-    let mut members: Vec<_> = indexes.by_ref().take(count).collect();
+    let mut leading: Vec<_> = ranking.by_ref().take(count + COLUMN_SEARCH_COUNT).collect();
+    let mut members: Vec<usize> = Vec::new();
+    while members.len() < count
+        && let Some(&(_, best_tier)) = leading.first()
+    {
+        let is_new_column =
+            |column| members.iter().all(|it| candidates[*it].column != Some(column));
+        let adds_column = |(index, tier): &(usize, u32)| {
+            let Candidate { column, is_draining, .. } = candidates[*index];
+            *tier == best_tier && !is_draining && column.is_some_and(is_new_column)
+        };
+        let position = leading.iter().position(adds_column).unwrap_or(0);
+        members.push(leading.remove(position).0);
+    }
+    let mut indexes = leading.into_iter().chain(ranking).map(|(index, _)| index);
     if let [first, .., last] = members[..] {
         let is_elsewhere = |index: &usize| {
             candidates[*index].zone != candidates[first].zone && !candidates[*index].is_draining
@@ -121,11 +142,12 @@ pub fn plan_connections(candidates: &[Candidate], gateway_count: usize) -> Plan 
     let indexes = || ranking.iter().map(|(index, _)| *index);
     let is_closed = |index: &usize| candidates[*index].phase == Phase::Closed;
     let has_failed = |index: &usize| candidates[*index].has_failed;
-    let members = take_members(candidates, indexes().filter(|it| !has_failed(it)), gateway_count);
-    let would_be_member = |index: &usize| {
-        let indexes = indexes().filter(|other| other == index || !has_failed(other));
-        take_members(candidates, indexes, gateway_count).contains(index)
+    let take_members_with = |retried: Option<usize>| {
+        let is_included = |(index, _): &(usize, u32)| retried == Some(*index) || !has_failed(index);
+        take_members(candidates, ranking.iter().copied().filter(is_included), gateway_count)
     };
+    let members = take_members_with(None);
+    let would_be_member = |index: &usize| take_members_with(Some(*index)).contains(index);
     let retries = indexes().filter(|it| is_closed(it) && has_failed(it) && would_be_member(it));
     let dial = members.iter().copied().find(is_closed);
     let dial = dial.or_else(|| retries.min_by_key(|index| candidates[*index].attempted_at));
@@ -174,6 +196,7 @@ mod tests {
         let mut generator = StdRng::seed_from_u64(seed);
         let build_candidate = |index: usize| Candidate {
             zone: ZONES[index % 3],
+            column: (node_count >= 12).then_some(index % 3),
             priority: generator.random(),
             is_draining: false,
             distance: None,
@@ -199,8 +222,8 @@ mod tests {
             }
             let open_count = candidates.iter().filter(|it| it.is_healthy()).count();
             assert!(open_count <= MAX_SURVEY_COUNT, "open_count={open_count}");
-            let ranking = rank_candidates(candidates).into_iter().map(|(index, _)| index);
-            let healthy = ranking.filter(|index| candidates[*index].is_healthy());
+            let ranking = rank_candidates(candidates).into_iter();
+            let healthy = ranking.filter(|(index, _)| candidates[*index].is_healthy());
             let gateways = take_members(candidates, healthy, 3);
             let plan = plan_connections(candidates, 3);
             for (index, candidate) in candidates.iter_mut().enumerate() {
@@ -243,6 +266,26 @@ mod tests {
             client_counts.iter().step_by(3).all(|count| (150..250).contains(count)),
             "{client_counts:?}"
         );
+    }
+
+    #[test]
+    fn take_one_gateway_of_each_equally_near_column() {
+        let list_columns = |candidates: &[Candidate]| {
+            let members = plan_connections(candidates, 3).members;
+            let mut columns = Vec::from_iter(members.iter().flat_map(|it| candidates[*it].column));
+            columns.sort_unstable();
+            (members, columns)
+        };
+        for seed in 0..20 {
+            let mut candidates = build_cluster(48, seed);
+            candidates.iter_mut().for_each(|candidate| candidate.zone = "a");
+            let (members, columns) = list_columns(&candidates);
+            assert_eq!(columns, [0, 1, 2], "seed={seed}");
+            candidates[members[0]].has_failed = true;
+            let (replaced, columns) = list_columns(&candidates);
+            assert_eq!(columns, [0, 1, 2], "seed={seed}");
+            assert!(members[1..].iter().all(|it| replaced.contains(it)), "seed={seed}");
+        }
     }
 
     #[test]

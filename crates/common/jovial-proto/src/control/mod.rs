@@ -5,6 +5,7 @@
 
 mod authority;
 mod catalog;
+mod columns;
 mod event;
 mod settings;
 mod status;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use authority::*;
 pub use catalog::*;
+pub use columns::*;
 pub use event::*;
 pub use settings::*;
 pub use status::*;

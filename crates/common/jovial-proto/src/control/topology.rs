@@ -77,8 +77,12 @@ impl Topology {
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
-        let index = self.nodes.binary_search_by_key(&node, |entry| entry.id).ok()?;
-        Some(&self.nodes[index])
+        Some(&self.nodes[self.find_node_index(node)?])
+    }
+
+    /// Returns the index of `node` in `nodes`.
+    pub fn find_node_index(&self, node: NodeId) -> Option<usize> {
+        self.nodes.binary_search_by_key(&node, |entry| entry.id).ok()
     }
 
     pub fn find_node(&self, address: &str) -> Option<&NodeEntry> {

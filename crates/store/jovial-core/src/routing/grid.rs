@@ -8,14 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jovial_proto::control::Topology;
+use jovial_proto::control::{COLUMN_COUNT, MIN_GRID_CELL_COUNT, Topology};
 use jovial_types::NodeId;
 
 use crate::catalog::list_cells;
-
-const COLUMN_COUNT: usize = 3;
-/// A smaller cluster has so few links that a second hop costs more than it saves.
-const MIN_CELL_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 struct Position {
@@ -37,7 +33,7 @@ impl Grid {
     /// Otherwise it is the node's index in its cell, modulo 3.
     pub fn new(topology: &Topology) -> Self {
         let mut cells = list_cells(topology);
-        if cells.len() < MIN_CELL_COUNT {
+        if cells.len() < MIN_GRID_CELL_COUNT {
             return Self::default();
         }
         let zones = BTreeSet::from_iter(topology.nodes.iter().map(|entry| &entry.zone));

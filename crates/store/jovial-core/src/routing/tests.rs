@@ -443,6 +443,22 @@ fn choose_one_intermediate_node_for_both_directions_that_crosses_zones_once() {
 }
 
 #[test]
+fn give_clients_columns_of_grid() {
+    for (node_count, zone_count) in [(9, 3), (12, 1), (24, 2), (24, 3), (30, 5), (47, 1), (48, 3)] {
+        let topology = build_topology(node_count, zone_count);
+        let (grid, columns) = (super::Grid::new(&topology), topology.estimate_columns());
+        let nodes = topology.nodes.iter().zip(columns);
+        let hosts = Vec::from_iter(nodes.filter_map(|(entry, column)| Some((entry.id, column?))));
+        let host_count = if node_count < 32 { node_count } else { node_count - 5 };
+        assert_eq!(hosts.len(), if grid.is_empty() { 0 } else { host_count as usize });
+        for (first, second) in hosts.iter().flat_map(|a| hosts.iter().map(move |b| (a, b))) {
+            let is_same_column = grid.is_same_column(first.0, second.0);
+            assert_eq!(first.1 == second.1, is_same_column, "{node_count}/{zone_count}: {first:?}");
+        }
+    }
+}
+
+#[test]
 fn report_every_loss_in_transit_to_both_ends_and_return_to_grid() {
     let cuts: [fn(u32, u32) -> bool; 4] = [
         |from, to| from == 8 || to == 8,
