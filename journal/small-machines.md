@@ -340,3 +340,10 @@ The checker found no violation in 105 million operations, and no lease expired f
 - **Most of a node's CPU time does not follow its partitions' load.** `jovial top` attributes 3.7 of the store's 30 cores to requests. The rest is links, transit, frontiers (53 MB a second) and
   gateways. No profile was taken, so that split is unknown.
 - A machine gives out at about 1.4 busy cores, of which the node gets 0.6. All 48 were there before the burst.
+
+## Fifth attempt
+
+[where-the-time-goes.md](where-the-time-goes.md) has the runs on 48 machines.
+
+**Question for 12 machines.** One machine cannot cut a node's power or destroy its disk, and its faults meet spare cores. How long do commits stall on 2-core machines when a node is killed,
+one is frozen, a zone is cut off, a node is rebuilt and one loses power, and does the history stay correct? The same machines then run `brief.toml` on 3 and on 5 nodes.
