@@ -74,8 +74,31 @@ A wrong guess was that the page cache had reached memory that the host had not b
 The log and a flush write each row twice, so no merge policy reaches 300,000 on this disk. A log that is also the rows' final place would, at 1.3 times.
 Its prototype made scans 5 times slower from memory and 37 times from the disk, and was not taken.
 
-On memory, reads grow with the tables: the `read` and `scan` threads went from 0.3 to 1.1 cores on each node in 60 s. The slowest commits take seconds. They were not traced,
-but the calls that fail first under more load are conditional ones that wait for a lock.
+On memory, reads grow with the tables: the `read` and `scan` threads went from 0.3 to 1.1 cores on each node in 60 s.
+
+## Commits that took seconds
+
+At the peak, single commits took up to 8.5 s while the p99 was near 100 ms. The benchmark was made to log each call above 500 ms, with the times of its plans. The slowest were all
+read-then-write transactions on the one or two hottest keys, and spent that time between their first and second plan, waiting for a lock. In one run the three slowest took 5.0 to 5.1 s.
+
+That is the lead of a write's claim over a lock request. A write that a lock on one key aborts claims all its keys. The busiest tenant has several hot keys, and one of them is nearly always locked. So the hottest
+always has a claim, and its lock request waits until it is 5 s older than the newest. This mechanism is inferred from those times, and a unit test reproduces it.
+
+| Option | Verdict |
+|---|---|
+| New claims wait behind the first lock request | Two writes on two partitions can then deadlock through two such requests |
+| A request overtakes the writes that arrive over its timeout after it | Built first. Behind a slow plan every request is that old, so a write waited for plan after plan, and `admit_write_whose_partitions_all_have_locks` failed |
+| A request overtakes the writes that arrive after it has only writes left to wait for | Kept. It adds no wait, so no deadlock, and costs a write at most one more short plan for each key |
+
+At 300,000 table writes a second in memory, for 24 s, in three alternated pairs. The third pair has shorter rounds.
+
+| | Before | After |
+|---|---|---|
+| Slowest commit, ms | 1,209, 4,726, 1,324 | 606, 522, 446 |
+| Visible p99 | 80, 105, 100 | 75, 54, 54 |
+
+The report omits the warm-up, in which the first run with the change had a commit of 1,185 ms. The medians also differed, by 4 to 16 ms, which the change does not obviously explain.
+The tenant alone, at its rate and with a round trip of 20 ms, did not reproduce the wait.
 
 ## Not kept
 

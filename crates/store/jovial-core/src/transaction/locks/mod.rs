@@ -10,6 +10,10 @@
 //! A write without a lock waits for every lock on its keys, and goes before their successors. A long
 //! wait would keep its credits, and one with several participants would keep back the tables of its
 //! other votes. So such a write is aborted, and its client claims the keys before it tries again.
+//!
+//! Writes to several hot keys keep claiming each of them, while a lock on another aborts them. So once a
+//! request waits for nothing but writes, it overtakes those that arrive later. That costs a write at most
+//! one more plan for each key, so a request with the longest timeout, whose plan is slow, overtakes none.
 
 use std::time::Duration;
 
@@ -101,6 +105,10 @@ enum State {
 struct Entry {
     request: LockRequest,
     state: State,
+    /// When the first request with its id arrived.
+    arrived_at: Monotonic,
+    /// Since when it has waited for nothing but writes.
+    first_since: Option<Monotonic>,
 }
 
 impl Entry {
@@ -119,7 +127,13 @@ struct WaitingWrite<R> {
     responder: R,
     /// It keeps the requests with a higher number waiting.
     number: u64,
-    deadline: Monotonic,
+    arrived_at: Monotonic,
+}
+
+impl<R> WaitingWrite<R> {
+    fn get_deadline(&self) -> Monotonic {
+        self.arrived_at + MAX_WRITE_WAIT
+    }
 }
 
 /// `R` is what answers a waiting write.
@@ -159,9 +173,15 @@ impl<R> LockTable<R> {
             LockAction::Renew => self.renew_entry(now, &request),
             LockAction::Release => self.release_lock(request.id),
             _ => {
-                self.release_lock(request.id);
+                let replaced =
+                    self.remove_entries(|it| it.request.id == request.id, |_| LockAnswer::Replaced);
+                let (arrived_at, first_since) =
+                    replaced.first().map_or((now, None), |it| (it.arrived_at, it.first_since));
                 let index = self.queue.partition_point(|it| it.request.id < request.id);
-                self.queue.insert(index, Entry { request, state: State::Waiting(None) });
+                self.queue.insert(
+                    index,
+                    Entry { request, state: State::Waiting(None), arrived_at, first_since },
+                );
                 self.may_grant = true;
                 return;
             }
@@ -242,18 +262,27 @@ impl<R> LockTable<R> {
             self.held.iter().chain(&self.queue).filter_map(Entry::get_expiry).min();
     }
 
-    /// Returns what the request at `index` must wait for. The nearest is the last to leave.
-    fn find_blocker(&self, index: usize) -> Option<Blocker> {
-        let request = &self.queue[index].request;
-        let mut others = self.queue[..index].iter().rev().chain(&self.held).map(|it| &it.request);
+    /// Returns what the request at `index` must wait for, and its new `first_since`. The nearest is the last to leave.
+    fn find_blocker(&self, now: Monotonic, index: usize) -> (Option<Blocker>, Option<Monotonic>) {
+        let Entry { request, first_since, .. } = &self.queue[index];
+        let others = self.queue[..index].iter().rev().chain(&self.held);
+        let mut others = others.filter(|other| request.conflicts_with(&other.request));
+        if let Some(other) = others.clone().find(|it| it.request.action != LockAction::ClaimWrite) {
+            return (Some(Blocker::Request(other.request.id)), None);
+        }
+        let first_since = first_since.unwrap_or(now);
+        let is_overtaken =
+            |arrived_at| arrived_at > first_since && request.timeout < MAX_LOCK_TIMEOUT;
         let is_preceded_by = |write: &WaitingWrite<R>| {
             request.action != LockAction::ClaimWrite
                 && write.number < request.id.number
+                && !is_overtaken(write.arrived_at)
                 && request.is_written_by(&write.transaction)
         };
-        let other = others.find(|other| request.conflicts_with(other));
-        let blocker = other.map(|other| Blocker::Request(other.id));
-        blocker.or_else(|| self.writes.iter().any(is_preceded_by).then_some(Blocker::Write))
+        let claim = others.find(|claim| !is_overtaken(claim.arrived_at));
+        let blocker = (claim.map(|claim| Blocker::Request(claim.request.id)))
+            .or_else(|| self.writes.iter().any(is_preceded_by).then_some(Blocker::Write));
+        (blocker, Some(first_since))
     }
 
     /// Grants what need not wait any longer. The writes of `release_writes` must be proposed first.
@@ -282,8 +311,9 @@ impl<R> LockTable<R> {
 
     /// Answers the request at `index`, unless it must wait. Returns whether it is now a lock.
     fn try_grant(&mut self, now: Monotonic, index: usize) -> bool {
-        let blocker = self.find_blocker(index);
-        let Entry { request, state } = &mut self.queue[index];
+        let (blocker, first_since) = self.find_blocker(now, index);
+        self.queue[index].first_since = first_since;
+        let Entry { request, state, .. } = &mut self.queue[index];
         let answer = match (request.action, blocker) {
             (LockAction::TryAcquire, Some(_)) => LockAnswer::Refused,
             (_, Some(_)) => {
@@ -339,20 +369,19 @@ impl<R> LockTable<R> {
         responder: R,
     ) {
         let number = encode_lock_number(present - WRITE_PRIORITY_LEAD, 0);
-        let deadline = now + MAX_WRITE_WAIT;
-        self.writes.push(WaitingWrite { transaction, responder, number, deadline });
+        self.writes.push(WaitingWrite { transaction, responder, number, arrived_at: now });
     }
 
     /// Ends what has timed out, and returns the writes that wait no longer. One that a lock still
     /// blocks is stripped, so that it aborts.
     pub fn release_writes(&mut self, now: Monotonic) -> Vec<(Transaction, R)> {
         self.expire_entries(now);
-        let is_overdue = self.writes.first().is_some_and(|write| now >= write.deadline);
+        let is_overdue = self.writes.first().is_some_and(|write| now >= write.get_deadline());
         let mut released = Vec::new();
         if std::mem::take(&mut self.may_release_writes) || is_overdue {
             for mut write in std::mem::take(&mut self.writes) {
                 if self.check_write(&write.transaction) == WriteVerdict::Wait {
-                    if now < write.deadline {
+                    if now < write.get_deadline() {
                         self.writes.push(write);
                         continue;
                     }
@@ -370,7 +399,7 @@ impl<R> LockTable<R> {
     pub fn get_deadline(&self) -> Option<Monotonic> {
         self.writes
             .first()
-            .map(|write| write.deadline)
+            .map(WaitingWrite::get_deadline)
             .into_iter()
             .chain(self.check_expiry_at)
             .min()

@@ -106,6 +106,25 @@ fn grant_lock_to_the_oldest_request() {
 }
 
 #[test]
+fn overtake_later_writes_unless_the_plan_is_slow() {
+    for (timeout, expected) in
+        [(MIN_LOCK_TIMEOUT, &["3 Done", "100 Locked"][..]), (MAX_LOCK_TIMEOUT, &["3 Done"])]
+    {
+        let mut table = start_locks(&["a"]);
+        table.handle_request(START, LockRequest { timeout, ..build_request(100, ACQUIRE, "a") });
+        // Each claim has a priority above the request's, and overlaps its predecessor in time.
+        let mut replace_predecessor = |owner: u64| {
+            let now = START + Duration::from_millis(owner);
+            table.handle_request(now, build_request(owner, LockAction::ClaimWrite, "a"));
+            table.release_lock(build_id(owner - 1));
+            poll_table(&mut table, now)
+        };
+        assert_eq!(replace_predecessor(2), ["2 Done"]);
+        assert_eq!(replace_predecessor(3), expected, "timeout={timeout:?}");
+    }
+}
+
+#[test]
 fn skip_request_of_closed_connection() {
     let mut table = start_locks(&["a", "a", "a"]);
     [2, 1].into_iter().for_each(|owner| table.release_connection(None, ConnectionId(owner)));
