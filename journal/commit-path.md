@@ -53,6 +53,21 @@ The second run at 700 µs was under `perf`, and the first under the trace.
 The product offloads only when its batches are as long as offloaded rounds would be. It moves the frames while the data thread waits for less than a tenth of its running time, and spaces them by 45 µs for each
 subscriber, which is 600 µs here. That much waiting no longer counts as pressure either, which was not measured by itself. A node with two cores or without a spare CPU writes frames as before.
 
+## Higher rates
+
+An offloaded commit takes about a dozen intervals, since a frame that a helper has read waits for the next round. That is needless while the machine has idle cores. One run of 4 to 5 s each, with
+the interval changed only while the node has a spare CPU. Cells have the commit p50 and p99 in ms, and the store's cores.
+
+| Rounds / syncs and replies, ms | 40,000 a second | 100,000 | 200,000 |
+|---|---|---|---|
+| 1.5 / 3, as before | 3.6 / 12.4, 5.8 | 18.1 / 25, 5.9 | 22.2 / 32, 9.1 |
+| 1.5 / 1.5 | 3.1 / 10.1, 5.7 | 10.3 / 17, 5.9 | |
+| 0.75 / 0.75 | 3.2 / 11.6, 5.7 | 8.3 / 15, 6.1 | |
+| 0.5 / 0.5 | 3.3 / 8.2, 5.8 | 9.0 / 15, 8.1 | 17.5 / 35, 10.5 |
+| 0 / 0 | 3.6 / 13.8, 7.1 | 6.5 / 14, 9.7 | 14.4 / 25, 10.8 |
+
+The product has 0.75 / 1.5, which keeps the one ratio between the two intervals.
+
 ## What stands in the way
 
 - **Latency and cores conflict.** The frames' thread buys 0.5 ms for 0.9 cores, and the controllers take a core more. Waking a controller on an idle virtual CPU is half of that thread's time.

@@ -22,6 +22,17 @@ pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock").into()
 }
 
+/// Adapts the meter's `policy` to the node's threads.
+fn adapt_policy(mut policy: BatchPolicy, has_helper_threads: bool) -> BatchPolicy {
+    policy.has_spare_cpu &= has_helper_threads;
+    if policy.should_offload && has_helper_threads {
+        // Shorter rounds cost CPU time, and a commit takes about a dozen. See journal/commit-path.md.
+        let divisor = if policy.has_spare_cpu { 2 } else { 1 };
+        policy.round_interval = policy.round_interval.max(MIN_OFFLOADED_ROUND_INTERVAL / divisor);
+    }
+    policy
+}
+
 /// The rounds of one thread.
 #[derive(Default)]
 struct Rounds {
@@ -47,12 +58,7 @@ impl Batching {
     }
 
     pub fn get_policy(&self) -> BatchPolicy {
-        let mut policy = self.meter.lock().policy();
-        policy.has_spare_cpu &= self.has_helper_threads;
-        if policy.should_offload && self.has_helper_threads {
-            policy.round_interval = policy.round_interval.max(MIN_OFFLOADED_ROUND_INTERVAL);
-        }
-        policy
+        adapt_policy(self.meter.lock().policy(), self.has_helper_threads)
     }
 
     /// See [`LoadMeter::is_busy`].
@@ -114,5 +120,17 @@ impl Batching {
             rounds.busy_time +=
                 self.clock.read_monotonic().saturating_sub(due_at + SLEEP_TOLERANCE);
         }
+    }
+}
+
+#[test]
+fn space_offloaded_rounds_less_with_a_spare_cpu() {
+    for (has_spare_cpu, has_helper_threads, expected_micros) in
+        [(true, true, 750), (false, true, 1500), (true, false, 0)]
+    {
+        let policy = BatchPolicy { should_offload: true, has_spare_cpu, ..BatchPolicy::default() };
+        let policy = adapt_policy(policy, has_helper_threads);
+        assert_eq!(policy.round_interval.as_micros(), expected_micros);
+        assert_eq!(policy.has_spare_cpu, has_spare_cpu && has_helper_threads);
     }
 }
