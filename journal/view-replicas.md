@@ -28,7 +28,7 @@ Those take the exclusive handle, which fences the shared generation.
 | The order of revisions | None. The row says which is wanted | Rising ones. A cancellation that loses the race would have needed a third definition and another hydration |
 | When the difference is staged | Before the old replicas are fenced, without timestamps | After it, which stalls the view for a scan of its output. Catching up first and keeping the snapshot can deadlock: a dataflow waits for the memory of its own output |
 | An old definition that is behind | The call waits for it to reach the present, or changes nothing | Starting anyway. The new inputs may be compacted there, which leaves a gap and ends the listeners |
-| Which definition a backup has | The old one, unless the output has the new revision. A continuous backup records the revision with each segment | Always the new one, as first built. One that had failed stayed in every backup until someone repeated the command. In a test with failing replacements, 2 of 16 restores turned a current view into a failed one, and lost its definition |
+| Which definition a backup has | The old one, unless the output had the new revision at the backup's timestamp. The partition keeps the time of each change | The revision at the end of each segment: with two replacements in one, as while the backup is down, a restore between them got the first definition. Always the new one, as first built. One that had failed stayed in every backup until someone repeated the command. In a test with failing replacements, 2 of 16 restores turned a current view into a failed one, and lost its definition |
 
 ## Measurements
 

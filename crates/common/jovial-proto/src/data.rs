@@ -327,6 +327,9 @@ pub struct CollectionDescription {
     pub is_writer_shared: bool,
     /// The last that an append has set, or 0. For a view, it identifies the definition that its contents follow.
     pub revision: u64,
+    /// The latest revisions, each with its first timestamp. It is empty until `revision` has changed
+    /// under cluster version 6, and starts at `Timestamp::MIN` until one is forgotten.
+    pub revision_history: Vec<(Timestamp, u64)>,
     /// The ranges `start..end` above `since` that were not computed or were lost.
     pub gaps: Vec<(Timestamp, Timestamp)>,
     /// Identifies the collection's history among those of every cluster. A drop and a create, a restore
@@ -359,6 +362,13 @@ pub struct CollectionDescription {
 }
 
 impl CollectionDescription {
+    /// Returns the revision that the contents at `timestamp` follow, or else the earliest known one.
+    pub fn get_revision_at(&self, timestamp: Timestamp) -> u64 {
+        let history = &self.revision_history;
+        let entry = history.iter().rfind(|(start, _)| *start <= timestamp).or(history.first());
+        entry.map_or(self.revision, |(_, revision)| *revision)
+    }
+
     /// Returns the timestamp of the lowest hold or savepoint.
     pub fn get_held_since(&self) -> Option<Timestamp> {
         self.lowest_hold.map(|(_, since)| since).into_iter().chain(self.savepoint_since).min()

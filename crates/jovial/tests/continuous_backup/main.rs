@@ -695,6 +695,58 @@ async fn restore_the_definition_that_is_in_effect_during_a_replacement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_each_definition_of_a_view_that_was_replaced_while_the_backup_was_down() {
+    let cluster = TestCluster::start(1);
+    let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
+    let client = lease.client();
+    let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
+    let keys = ["first", "second", "third"];
+    for key in keys {
+        cluster.run(&["collection", "create", &format!("t/{key}")]);
+        cluster.commit_row(&format!("t/{key}"), key, "");
+    }
+    cluster.run(&["collection", "create", "t/late", "--kind", "source"]);
+    cluster.run(&[
+        "view",
+        "create",
+        "t/v",
+        "--cluster",
+        "c1",
+        "--op",
+        "union",
+        "--input",
+        "t/first",
+    ]);
+    let backup = start_backup(&cluster, &location);
+    wait_for_coverage(&backup, client.get_timestamp().await.unwrap().0);
+    drop(backup);
+
+    // At the first timestamp the replacement is pending, and at the others it has no caller.
+    let mut timestamps = Vec::new();
+    for key in &keys[1..] {
+        let inputs = [format!("t/{key}"), "t/late".into()];
+        begin_replacement(&lease, &ExternalWorkload, "t/v", "union", &inputs).await.unwrap();
+        if timestamps.is_empty() {
+            timestamps.push(client.get_timestamp().await.unwrap().0);
+            assert_eq!(cluster.read_keys("t/v"), ["first"]);
+            let late = client.resolve_collection("t/late").await.unwrap();
+            let writer = lease.open_writer(&late).await.unwrap();
+            writer.begin_append().compare_and_append(Timestamp::MIN, Timestamp::MAX).await.unwrap();
+        }
+        wait_until("the replacement", || cluster.read_keys("t/v") == [*key]);
+        timestamps.push(client.get_timestamp().await.unwrap().0);
+    }
+    let backup = start_backup(&cluster, &location);
+    wait_for_coverage(&backup, timestamps[2]);
+    let mut restored_keys = Vec::new();
+    for (tenant, timestamp) in keys.into_iter().zip(timestamps) {
+        restore_tenant(&cluster, &location, timestamp, tenant).expect_success();
+        restored_keys.extend(cluster.read_keys(&format!("{tenant}/v")));
+    }
+    assert_eq!(restored_keys, keys);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn omit_the_append_that_skipped_the_restored_timestamp() {
     let cluster = TestCluster::start(1);
     let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);

@@ -170,7 +170,10 @@ async fn choose_cut_with_views(
     // The hold keeps the definition of a view that is dropped just after the cut.
     let definitions = DefinitionHistory::hold(lease).await?;
     let cut = choose_cut(lease, tenant).await?;
-    let revisions = cut.collections.iter().map(|(it, description)| (it.id(), description.revision));
+    let revisions = cut
+        .collections
+        .iter()
+        .map(|(it, description)| (it.id(), description.get_revision_at(cut.timestamp)));
     let revisions = HashSet::<_>::from_iter(revisions);
     let has_taken_effect =
         |view: &ViewDefinition| revisions.contains(&(view.output.id, view.revision));

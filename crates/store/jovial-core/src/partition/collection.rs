@@ -13,6 +13,7 @@ use super::metadata_history::MetadataVersion;
 
 /// History versions are exact in JSON.
 const MAX_HISTORY_VERSION: u64 = (1 << 53) - 1;
+const MAX_REVISION_HISTORY: usize = 64;
 
 /// The replicated state of one collection, apart from its data and its holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub struct Collection {
     pub revision: u64,
     /// The lease of `writer_sequence`, from version 5 on. Once it is shared, `writer` has the latest appender.
     pub opener: Option<LeaseId>,
+    /// See `CollectionDescription::revision_history`.
+    pub revision_history: Vec<(Timestamp, u64)>,
 }
 
 /// A move of a collection to `destination`.
@@ -120,6 +123,7 @@ impl Collection {
             is_writer_shared: false,
             revision: 0,
             opener: None,
+            revision_history: Vec::new(),
         }
     }
 
@@ -159,6 +163,16 @@ impl Collection {
     pub(super) fn get_confirmed_upper(&self, confirmed: Timestamp) -> Timestamp {
         let (stamp, earlier_upper) = self.unconfirmed_append;
         if stamp <= confirmed { self.source_upper } else { earlier_upper }
+    }
+
+    /// Records that the contents follow `revision` from `start` on.
+    pub(super) fn record_revision(&mut self, start: Timestamp, revision: u64) {
+        match self.revision_history.len() {
+            0 => self.revision_history.push((Timestamp::MIN, self.revision)),
+            MAX_REVISION_HISTORY => _ = self.revision_history.remove(0),
+            _ => {}
+        }
+        self.revision_history.push((start, revision));
     }
 
     pub fn add_gap(&mut self, start: Timestamp, end: Timestamp) {

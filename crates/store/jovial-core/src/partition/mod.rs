@@ -361,6 +361,7 @@ impl Partition {
             let is_below_limit = byte_count < MAX_DESCRIPTION_BYTES;
             let state = self.collections.get(*collection);
             byte_count += state.map_or(0, |it| it.metadata.len() + size_of_val(&it.gaps[..]));
+            byte_count += state.map_or(0, |it| size_of_val(&it.revision_history[..]));
             let earlier = self.metadata_history.find_version(**collection, metadata_at);
             byte_count += earlier.map_or(0, |it| it.metadata.len());
             is_below_limit
@@ -383,6 +384,7 @@ impl Partition {
                 writer: state.writer,
                 is_writer_shared: state.is_writer_shared,
                 revision: state.revision,
+                revision_history: state.revision_history.clone(),
                 gaps: state.gaps.clone(),
                 history_version: state.get_history_version(cluster_id, *collection),
                 unversioned_since: state.get_unversioned_since(),

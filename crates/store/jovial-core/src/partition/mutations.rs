@@ -317,7 +317,12 @@ impl Partition {
         let state = self.get_checked_mut(source);
         state.is_derived = append.is_derived;
         state.writer = Some((append.generation, lease));
-        state.revision = append.revision.unwrap_or(state.revision);
+        if let Some(revision) = append.revision.filter(|it| *it != state.revision) {
+            if rules >= Rules::Version5 {
+                state.record_revision(current_upper, revision);
+            }
+            state.revision = revision;
+        }
         if is_current {
             state.unconfirmed_append = (stamp, state.get_confirmed_upper(confirmed));
         }

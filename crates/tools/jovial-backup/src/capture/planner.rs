@@ -309,9 +309,14 @@ impl Planner<'_> {
             is_ahead: is_source && it.upper > it.closed.next(),
             ..CollectionState::clone(&previous)
         };
-        if *state.revisions.get_latest() != it.revision {
-            state.revisions.forget_through(start);
-            state.revisions.push(timestamp, it.revision);
+        let first_revision = it.get_revision_at(start);
+        let changes = it.revision_history.iter().filter(|(from, _)| *from > start);
+        if changes.clone().next().is_some() || *state.revisions.get_at(start) != first_revision {
+            state.revisions = Versions::new(first_revision);
+            changes.for_each(|(from, revision)| state.revisions.push(*from, *revision));
+        }
+        if let Some((end, _)) = it.revision_history.first() {
+            self.mark_uncovered(id, *end, "had definitions that the backup has not seen");
         }
         // A recovery that has lost the creation repeats it later, so `created_at` is no bound here.
         if it.lost_until > start {

@@ -76,7 +76,7 @@ pub(crate) struct CollectionState {
     pub gaps: Vec<(Timestamp, Timestamp)>,
     /// Its upper is ahead of the timeline, so a restore keeps its later updates.
     pub is_ahead: bool,
-    /// Each revision of a view's output, from the end of the first segment that found it.
+    /// Each revision of a view's output, from the timestamp at which it took effect.
     #[serde(default, skip_serializing_if = "Versions::is_default")]
     pub revisions: Versions<u64>,
 }
@@ -84,11 +84,6 @@ pub(crate) struct CollectionState {
 impl CollectionState {
     pub fn get_tenant(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
-    }
-
-    /// Returns whether it had `revision` before the segment that has `timestamp`, or after it.
-    pub fn has_revision(&self, revision: u64, timestamp: Timestamp) -> bool {
-        [self.revisions.get_at(timestamp), self.revisions.get_latest()].contains(&&revision)
     }
 
     pub fn exists_at(&self, timestamp: Timestamp) -> bool {
@@ -111,6 +106,10 @@ pub(crate) struct Versions<T> {
 }
 
 impl<T> Versions<T> {
+    pub fn new(first: T) -> Self {
+        Self { first, later: Vec::new() }
+    }
+
     fn is_default(&self) -> bool
     where
         T: Default + PartialEq,

@@ -189,7 +189,7 @@ impl<'a> Selection<'a> {
         let present = HashSet::from_iter(existing.map(|it| *it.0).chain(foreign.map(|it| *it.0)));
         let mut views = decode_definitions(definitions.finish().iter(), |view| {
             let output = state.collections.get(&view.output.id);
-            output.is_some_and(|it| it.has_revision(view.revision, timestamp))
+            output.is_some_and(|it| *it.revisions.get_at(timestamp) == view.revision)
         });
         views.retain(|view| indexes.contains_key(&view.output.id));
         let records = records
