@@ -21,7 +21,7 @@ version, and the partition compares it for equality. The store then needs no rec
 - **A new cluster** starts each collection at the partition's first stamp on the timeline. A table gets that as its since. A source gets it as
   `unversioned_since`, and the first metadata version follows it. A restored source gets the time of its publication.
 - **Later uses.** A point-in-time restore creates a collection, and a promoted standby is another cluster, so both get new versions unaided.
-  A rename or a swap must raise `version_floor` and `unversioned_since`, and a table's since: the exclusive or of two swapped versions is unchanged.
+  A [rename or a swap](renames.md) keeps the version, and requires it for earlier times under a reused name.
 
 The model `histories` has 479,783 states, and a counterexample of at most five steps for the removal of each of its 12 rules.
 

@@ -91,7 +91,7 @@ impl Client {
     /// Reveals hidden collections, all or none. Fails with `NotFound` if one was dropped.
     pub async fn publish_collections(&self, collections: &[Collection]) -> Result<()> {
         let ids = collections.iter().map(Collection::id).collect();
-        self.complete_mutation(CatalogMutation::PublishCollections(ids)).await.map(drop)
+        self.complete_mutation(CatalogMutation::PublishCollections(ids), &[]).await.map(drop)
     }
 
     /// Like [`Self::create_hidden_collections`], for the restore whose election has `epoch`. Only
@@ -118,7 +118,7 @@ impl Client {
     ) -> Result<()> {
         let collections = collections.iter().map(Collection::id).collect();
         let step = RestoreStep::Publish { collections, quotas };
-        self.complete_mutation(CatalogMutation::Restore { epoch, step }).await.map(drop)
+        self.complete_mutation(CatalogMutation::Restore { epoch, step }, &[]).await.map(drop)
     }
 
     /// Returns the hidden collections of `tenant`, or of every tenant, in order of name.
@@ -142,7 +142,7 @@ impl Client {
             |CollectionSpec { name, kind, retention }| NewCollection { name, kind, retention };
         let build =
             |batch: &[CollectionSpec]| build_mutation(batch.iter().cloned().map(convert).collect());
-        let collections = self.change_collections(specs, build).await?;
+        let collections = self.change_collections(specs, |_| &[], build).await?;
         if collections.len() != specs.len() {
             return Err(Error::new(
                 ErrorKind::Indeterminate,
@@ -160,7 +160,7 @@ impl Client {
         let build = |batch: &[Collection]| {
             CatalogMutation::DropCollections(batch.iter().map(Collection::id).collect())
         };
-        let result = self.change_collections(collections, build).await;
+        let result = self.change_collections(collections, |batch| batch, build).await;
         self.shared.names.record_drop(collections);
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, collections))
     }
@@ -168,11 +168,12 @@ impl Client {
     /// Sets how long the history of `collection` stays readable without a hold. A longer
     /// retention does not bring back what was compacted.
     pub async fn set_retention(&self, collection: &Collection, retention: Duration) -> Result<()> {
-        let build = |ids: &[CollectionId]| CatalogMutation::SetRetention {
-            collections: ids.to_vec(),
+        let build = |_: &[Collection]| CatalogMutation::SetRetention {
+            collections: vec![collection.id()],
             retention,
         };
-        let result = self.change_collections(&[collection.id()], build).await;
+        let result =
+            self.change_collections(std::slice::from_ref(collection), |batch| batch, build).await;
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, [collection]))
     }
 
@@ -182,19 +183,20 @@ impl Client {
         let build = |batch: &[Collection]| {
             CatalogMutation::CancelMoves(batch.iter().map(Collection::id).collect())
         };
-        let result = self.change_collections(collections, build).await;
+        let result = self.change_collections(collections, |batch| batch, build).await;
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, collections))
     }
 
     async fn change_collections<T>(
         &self,
         items: &[T],
+        get_handles: impl Fn(&[T]) -> &[Collection],
         build_mutation: impl Fn(&[T]) -> CatalogMutation,
     ) -> Result<Vec<Collection>> {
         let mut changed = Vec::with_capacity(items.len());
         for (batch_index, batch) in items.chunks(BATCH_SIZE).enumerate() {
             let cache_version = self.shared.names.get_version();
-            let result = self.complete_mutation(build_mutation(batch)).await;
+            let result = self.complete_mutation(build_mutation(batch), get_handles(batch)).await;
             let entries = result
                 .map_err(|error| if batch_index == 0 { error } else { mark_partial(error) })?;
             changed.extend(
@@ -208,13 +210,14 @@ impl Client {
     pub(crate) async fn complete_mutation(
         &self,
         mutation: CatalogMutation,
+        handles: &[Collection],
     ) -> Result<Vec<Option<CollectionEntry>>> {
         let deadline = self.get_deadline();
         let is_drop = matches!(
             mutation,
             CatalogMutation::DropCollections(_) | CatalogMutation::DropTenant(_)
         );
-        let response = self.mutate_catalog(mutation, deadline).await?;
+        let response = self.mutate_catalog(mutation, handles, deadline).await?;
         let (version, entries, partitions) = extract_response!(response,
             ControlResponse::Collections { version, collections, affected_partitions, .. }
                 => (version, collections, affected_partitions))?;
@@ -263,9 +266,11 @@ impl Client {
         Ok(())
     }
 
+    /// Fails with `NotFound` if one of `handles`, which are among those of `mutation`, has lost its name.
     pub(crate) async fn mutate_catalog(
         &self,
         mutation: CatalogMutation,
+        handles: &[Collection],
         deadline: Instant,
     ) -> Result<ControlResponse> {
         let response = self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await?;
@@ -273,7 +278,13 @@ impl Client {
             ControlResponse::Collections { outcome_count, .. } => outcome_count)?;
         let token = create_catalog_token(outcome_count, crate::random::draw());
         let ids = mutation.get_collection_ids().to_vec();
-        let request = ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation });
+        let mut name_versions = BTreeMap::new();
+        for handle in handles.iter().filter(|it| !it.follows_renames()) {
+            let version = name_versions.entry(handle.id()).or_insert(u64::MAX);
+            *version = handle.get_name_version().min(*version);
+        }
+        let request =
+            ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation, name_versions });
         let result = self.call_control(Effect::Idempotent, request, deadline).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
             // The error may reveal a drop, and a lookup waits until its partition has applied it.
@@ -461,13 +472,16 @@ impl Client {
         self.find_collections(ids).await?.into_iter().zip(ids).map(require).collect()
     }
 
-    /// Looks up collections by id, including dropped ones that are still held.
+    /// Looks up collections by id, including dropped ones that are still held. The handles
+    /// [follow renames](Collection::follow_renames).
     pub async fn find_collections(&self, ids: &[CollectionId]) -> Result<Vec<Option<Collection>>> {
         let cache_version = self.shared.names.get_version();
         let entries = self.fetch_entries(ids, self.get_deadline()).await?;
         Ok(entries
             .iter()
-            .map(|entry| Some(self.shared.names.adopt(entry.as_ref()?, cache_version)))
+            .map(|entry| {
+                Some(self.shared.names.adopt(entry.as_ref()?, cache_version).follow_renames())
+            })
             .collect())
     }
 
@@ -623,9 +637,10 @@ impl Client {
             return Ok(Vec::new());
         }
         let descriptions = Box::pin(self.fetch_descriptions(collections, metadata_at)).await?;
-        let descriptions = require_all(collections, descriptions)?;
-        for (collection, description) in collections.iter().zip(&descriptions) {
+        let mut descriptions = require_all(collections, descriptions)?;
+        for (collection, description) in collections.iter().zip(&mut descriptions) {
             collection.set_unversioned_since(description.unversioned_since);
+            collection.apply_name(description);
             if description.is_dropped {
                 self.shared.names.evict(collection);
             }
@@ -666,10 +681,13 @@ impl Client {
                 }
                 described.extend(batch.into_iter().zip(page));
             }
-            Ok(indexes
-                .into_iter()
-                .map(|index| described[&collections[index].id()].clone())
-                .collect())
+            // The partition may have yet to learn of the rename that a handle is from.
+            let select = |index: usize| {
+                let (id, name_version) =
+                    (collections[index].id(), collections[index].resolved_name().version());
+                described[&id].clone().filter(|it| it.name_version >= name_version)
+            };
+            Ok(indexes.into_iter().map(select).collect())
         };
         self.call_partitions(collections, deadline, describe).await
     }
@@ -679,7 +697,8 @@ pub(crate) fn mark_partial(error: Error) -> Error {
     Error::new(ErrorKind::Indeterminate, format!("the change is incomplete: {error}"))
 }
 
-/// The collections that appeared and disappeared since the previous change.
+/// The collections that appeared and disappeared since the previous change. One that was renamed has
+/// disappeared under its former name, and appeared under the new one.
 #[derive(Clone, Debug, Default)]
 pub struct CatalogChange {
     /// Apply these after `dropped`, since a name can be in both.
@@ -735,7 +754,9 @@ impl CatalogWatch {
         let unlisted = self.known.extract_if(.., |id, _| !listed.contains(id));
         let dropped: Vec<_> = unlisted.map(|(_, collection)| collection).collect();
         dropped.iter().for_each(|collection| self.client.shared.names.evict(collection));
-        Ok(CatalogChange { dropped, ..self.apply_entries(&entries, cache_version) })
+        let mut change = self.apply_entries(&entries, cache_version);
+        change.dropped.extend(dropped);
+        Ok(change)
     }
 
     fn apply_entries(
@@ -747,11 +768,22 @@ impl CatalogWatch {
         for entry in entries {
             let collection = self.client.shared.names.adopt(entry, cache_version);
             if !entry.is_dropped {
-                if self.known.insert(entry.id, collection).is_none() {
-                    created.insert(entry.id);
+                // A change that is older than the listing may be repeated.
+                let known = self.known.get(&entry.id);
+                if let Some(known) =
+                    known.filter(|it| it.get_name_version() >= collection.get_name_version())
+                {
+                    known.set_partition(entry.partition);
+                    continue;
                 }
-            } else if self.known.remove(&entry.id).is_some() && !created.remove(&entry.id) {
-                dropped.push(collection);
+                let former = self.known.insert(entry.id, collection);
+                if created.insert(entry.id) {
+                    dropped.extend(former);
+                }
+            } else if let Some(known) = self.known.remove(&entry.id)
+                && !created.remove(&entry.id)
+            {
+                dropped.push(known);
             }
         }
         CatalogChange {

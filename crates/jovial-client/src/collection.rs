@@ -17,12 +17,14 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::backoff::Backoff;
 use crate::read::HandleHistory;
+use crate::rename::ResolvedName;
 use crate::transport::Failure;
 
 /// A resolved collection. It is cheap to clone, and compares and hashes by id.
 ///
 /// It follows the collection when that moves to another partition. It does not follow the name: a
-/// collection that is dropped and created again has another id.
+/// collection that is dropped and created again has another id. After a rename, it acts as that of a
+/// dropped collection, unless it [follows renames](Self::follow_renames).
 ///
 /// A handle of a source also carries the [history version](Self::history_version) of the offsets and
 /// future times that it has returned. Clones share that, and each lookup of a name gives a new handle.
@@ -30,6 +32,8 @@ use crate::transport::Failure;
 pub struct Collection {
     /// Outside `identity`, so that a pass over many handles has no cache miss for each.
     id: CollectionId,
+    /// It was resolved by id.
+    follows_renames: bool,
     identity: Arc<Identity>,
     /// `None` for a table without a history version.
     history: Option<Arc<HandleHistory>>,
@@ -41,18 +45,59 @@ struct Identity {
     partition: AtomicU32,
     /// From the first description.
     unversioned_since: OnceLock<Timestamp>,
+    resolved_name: ResolvedName,
 }
 
 impl Collection {
+    #[cfg(test)]
     pub(crate) fn new(
         id: CollectionId,
         name: Arc<str>,
         kind: CollectionKind,
         partition: GroupId,
     ) -> Self {
-        let (partition, unversioned_since) = (partition.0.into(), OnceLock::new());
-        let identity = Arc::new(Identity { name, kind, partition, unversioned_since });
-        Self { id, identity, history: (kind == CollectionKind::Source).then(Arc::default) }
+        let (partition, unversioned_since, resolved_name) =
+            (partition.0.into(), OnceLock::new(), ResolvedName::default());
+        Self::from_identity(
+            id,
+            Identity { name, kind, partition, unversioned_since, resolved_name },
+        )
+    }
+
+    fn from_entry(entry: &CollectionEntry) -> Self {
+        let identity = Identity {
+            name: entry.name.clone(),
+            kind: entry.kind,
+            partition: entry.partition.0.into(),
+            unversioned_since: OnceLock::new(),
+            resolved_name: ResolvedName::new(entry),
+        };
+        Self::from_identity(entry.id, identity)
+    }
+
+    fn from_identity(id: CollectionId, identity: Identity) -> Self {
+        let history = (identity.kind == CollectionKind::Source).then(Arc::default);
+        Self { id, follows_renames: false, identity: Arc::new(identity), history }
+    }
+
+    /// Returns a handle that stays valid when the collection is renamed, as one from a lookup by id
+    /// does. It reads all of the collection's history, and its [`Self::name`] may be outdated.
+    #[must_use]
+    pub fn follow_renames(&self) -> Self {
+        Self { follows_renames: true, ..self.clone() }
+    }
+
+    pub(crate) fn follows_renames(&self) -> bool {
+        self.follows_renames
+    }
+
+    pub(crate) fn resolved_name(&self) -> &ResolvedName {
+        &self.identity.resolved_name
+    }
+
+    /// Returns this handle with what `other`, of the same collection, knows of its history.
+    pub(crate) fn with_history_of(&self, other: &Self) -> Self {
+        Self { history: other.history.clone(), ..self.clone() }
     }
 
     /// Returns the id, which is never reused.
@@ -85,11 +130,13 @@ impl Collection {
     }
 
     pub(crate) fn with_history(&self, history: Option<HandleHistory>) -> Self {
-        Self { id: self.id, identity: self.identity.clone(), history: history.map(Arc::new) }
+        let (id, follows_renames, identity) =
+            (self.id, self.follows_renames, self.identity.clone());
+        Self { id, follows_renames, identity, history: history.map(Arc::new) }
     }
 
     pub(crate) fn get_unversioned_since(&self) -> Option<Timestamp> {
-        self.identity.unversioned_since.get().copied()
+        Some(self.get_name_since().max(*self.identity.unversioned_since.get()?))
     }
 
     pub(crate) fn set_unversioned_since(&self, since: Timestamp) {
@@ -97,6 +144,9 @@ impl Collection {
     }
 
     pub(crate) fn build_dropped_error(&self) -> Error {
+        if self.resolved_name().is_superseded() && !self.follows_renames {
+            return self.build_renamed_error();
+        }
         Error::new(ErrorKind::NotFound, format!("collection {self} was dropped"))
     }
 
@@ -183,13 +233,17 @@ impl NameCache {
     pub fn adopt(&self, entry: &CollectionEntry, version: CacheVersion) -> Collection {
         let mut names = self.names.write();
         let cached = names.get(&entry.name);
-        let is_newest = cached.is_none_or(|cached| cached.id() <= entry.id);
-        let collection = match cached {
-            Some(cached) if cached.id() == entry.id => cached.clone(),
-            _ => Collection::new(entry.id, entry.name.clone(), entry.kind, entry.partition),
+        // Ids do not order the collections of a name after a rename. A stale one is refused and evicted.
+        let is_newest =
+            cached.is_none_or(|cached| cached.id() <= entry.id || entry.naming.is_some());
+        let is_same = |it: &&Collection| {
+            (it.id(), it.get_name_version()) == (entry.id, entry.get_name_version())
         };
+        let collection =
+            cached.filter(is_same).cloned().unwrap_or_else(|| Collection::from_entry(entry));
         collection.set_partition(entry.partition);
-        if is_newest && (entry.is_dropped || entry.is_hidden) {
+        if is_newest && (entry.is_dropped || entry.is_hidden || entry.get_pending_name().is_some())
+        {
             names.remove(&entry.name);
         } else if is_newest && version.0 == self.get_version().0 {
             names.insert(entry.name.clone(), collection.clone());
@@ -205,6 +259,11 @@ impl NameCache {
         if names.get(collection.name()) == Some(collection) {
             names.remove(collection.name());
         }
+    }
+
+    /// Evicts every name that is cached for `id`. It takes a pass over the cache.
+    pub fn evict_id(&self, id: CollectionId) {
+        self.names.write().retain(|_, cached| cached.id() != id);
     }
 
     /// Prepares the error of a request on `collections` for the caller. Evicts them if one does
@@ -264,7 +323,8 @@ impl Client {
             &(&Collection, GroupId),
             Option<CollectionEntry>,
         )| {
-            if entry.as_ref().is_none_or(|entry| entry.is_dropped) {
+            entry.iter().for_each(|entry| collection.resolved_name().observe_entry(entry));
+            if entry.as_ref().is_none_or(|entry| entry.is_dropped) || collection.has_lost_name() {
                 self.shared.names.evict(collection);
             }
             entry.is_some_and(|entry| {
@@ -272,17 +332,32 @@ impl Client {
                 // The partition removes a dropped collection before the catalog does. One that was
                 // in a move may instead still be frozen.
                 let may_be_frozen = entry.moving_to.is_some() || entry.move_count > 0;
-                !entry.is_dropped || may_be_frozen || entry.partition != tried_partition
+                !entry.is_dropped
+                    || may_be_frozen
+                    || entry.partition != tried_partition
+                    // The request may have been refused for its name version.
+                    || entry.naming.is_some()
             })
         };
         Ok(collections.iter().zip(entries).map(update).collect())
     }
 
     /// Prepares the retry of a request for `collections` that was refused as `Moved`. Fails with
-    /// `NotFound` if one of them no longer exists.
+    /// `NotFound` if one of them no longer exists, or has lost its name.
     pub(crate) async fn follow_moves(
         &self,
         collections: &[(&Collection, GroupId)],
+        backoff: &Backoff,
+        deadline: Instant,
+    ) -> Result<()> {
+        self.follow_moves_at(collections, None, backoff, deadline).await
+    }
+
+    /// Like [`Self::follow_moves`], but accepts a name that was lost after `read_timestamp`.
+    pub(crate) async fn follow_moves_at(
+        &self,
+        collections: &[(&Collection, GroupId)],
+        read_timestamp: Option<Timestamp>,
         backoff: &Backoff,
         deadline: Instant,
     ) -> Result<()> {
@@ -290,6 +365,7 @@ impl Client {
         if let Some(index) = exists.iter().position(|exists| !exists) {
             return Err(collections[index].0.build_dropped_error());
         }
+        collections.iter().try_for_each(|(it, _)| it.check_name_at(read_timestamp))?;
         wait_unless_moved(collections, backoff, deadline).await
     }
 
@@ -359,7 +435,7 @@ pub(crate) async fn wait_unless_moved(
     if collections.iter().any(|(collection, tried)| collection.partition() != *tried) {
         return Ok(());
     }
-    backoff.wait_within(deadline, "a collection is being moved or created").await
+    backoff.wait_within(deadline, "a collection is being moved, created or renamed").await
 }
 
 /// Fails with `NotFound` at the first of `collections` that has no result.

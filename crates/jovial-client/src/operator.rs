@@ -286,6 +286,6 @@ impl Client {
 
     /// Applies `mutation` to the catalog exactly once, such as to move a collection or drain a node.
     pub async fn change_catalog(&self, mutation: CatalogMutation) -> Result<ControlResponse> {
-        self.mutate_catalog(mutation, self.get_deadline()).await
+        self.mutate_catalog(mutation, &[], self.get_deadline()).await
     }
 }

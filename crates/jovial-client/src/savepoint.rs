@@ -50,6 +50,10 @@ impl Client {
                 distinct.len()
             )));
         }
+        if distinct.len() < collections.len() {
+            // Two handles of one collection may be from before and after a rename.
+            self.check_names(collections).await?;
+        }
         let descriptions = self.describe_live_collections(&distinct).await?;
         let history_versions = Vec::from_iter(descriptions.iter().map(|it| it.history_version));
         // The hold keeps the history until the partitions have logged the savepoint.
@@ -59,7 +63,7 @@ impl Client {
             name: name.to_owned(),
             since,
             collections: versioned
-                .map(|(it, version)| it.with_history_version(Some(*version)))
+                .map(|(it, version)| it.follow_renames().with_history_version(Some(*version)))
                 .collect(),
             ttl,
             remaining_ttl: ttl,
@@ -68,7 +72,7 @@ impl Client {
         let (name, collections) = (name.to_owned(), distinct.iter().map(Collection::id).collect());
         let mutation =
             CatalogMutation::CreateSavepoint { name, collections, history_versions, since, ttl };
-        let result = self.complete_mutation(mutation).await;
+        let result = self.complete_mutation(mutation, &distinct).await;
         result.map_err(|error| self.shared.names.interpret_error(error, &distinct))?;
         match self.check_savepoint(&savepoint).await {
             // The lease ended before the savepoint took effect.

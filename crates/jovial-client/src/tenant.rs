@@ -79,7 +79,7 @@ impl Client {
     /// Repeating it changes nothing. It ignores views, so another tenant's that read the collections
     /// fail. `jovial_reconciler::drop_tenant` checks for those.
     pub async fn drop_tenant(&self, id: TenantId) -> Result<()> {
-        self.complete_mutation(CatalogMutation::DropTenant(id)).await.map(drop)
+        self.complete_mutation(CatalogMutation::DropTenant(id), &[]).await.map(drop)
     }
 
     /// Returns how far the erasure of `tenant` is, which had `id` at its drop. Fails with `Conflict`

@@ -61,7 +61,13 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
     lease.set_metadata(&table[0], 0, vec![0; MAX_METADATA_BYTES]).await.unwrap();
 
     let ask_catalog = |request| Request::Control(ControlRequest::Catalog(request));
-    let change = |mutation| ask_catalog(CatalogRequest::Mutate { token: rand::random(), mutation });
+    let change = |mutation| {
+        ask_catalog(CatalogRequest::Mutate {
+            token: rand::random(),
+            mutation,
+            name_versions: Default::default(),
+        })
+    };
     let ask_authority = |request| Request::Control(ControlRequest::Authority(request));
     let open_lease = |name_bytes| {
         let owner = Owner { name: "x".repeat(name_bytes), ..Owner::default() };
@@ -188,6 +194,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                     collection,
                     expected_version: 1,
                     metadata: vec![0; count].into(),
+                    name_version: 0,
                 },
             )
         }),

@@ -93,7 +93,11 @@ fn wrap_authority(request: AuthorityRequest) -> Request {
 }
 
 fn wrap_mutation(mutation: CatalogMutation) -> Request {
-    wrap_catalog(CatalogRequest::Mutate { token: rand::random(), mutation })
+    wrap_catalog(CatalogRequest::Mutate {
+        token: rand::random(),
+        mutation,
+        name_versions: Default::default(),
+    })
 }
 
 fn create_open_lease(kind: OwnerKind, cluster: Option<&str>) -> Request {
@@ -172,7 +176,12 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             sinces: [(collection, Timestamp::MIN)].into_iter().collect(),
             is_exact: false,
         }),
-        mutate(Mutation::SetMetadata { collection, expected_version: 0, metadata: "m".into() }),
+        mutate(Mutation::SetMetadata {
+            collection,
+            expected_version: 0,
+            metadata: "m".into(),
+            name_version: 0,
+        }),
         mutate(Mutation::ShareWriter { source: collection, generation: 1 }),
         mutate(Mutation::Stage { collection, stage: 1, rows: create_rows() }),
         mutate(Mutation::StageUpdates {
@@ -232,6 +241,8 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             collections: vec![collection],
             retention: DEFAULT_RETENTION,
         }),
+        wrap_mutation(CatalogMutation::RenameCollection { collection, name: "acme/orders".into() }),
+        wrap_mutation(CatalogMutation::SwapCollections(vec![collection; 2])),
         wrap_mutation(CatalogMutation::DropCollections(vec![collection])),
     ]
 }

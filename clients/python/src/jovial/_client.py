@@ -453,6 +453,22 @@ class Client:
         request = api.DropCollectionsRequest(names=names, cascade=cascade, force=force)
         return list(self._connection.mutate(request, api.DropCollectionsResponse).views)
 
+    def rename_collection(self, name: str, new_name: str) -> None:
+        """Gives a table, a source or a view a free name of the same tenant.
+
+        Its data, holds, savepoints and dependent views stay with it.
+        """
+        request = api.RenameCollectionRequest(name=name, new_name=new_name)
+        self._connection.mutate(request, api.RenameCollectionResponse)
+
+    def swap_collections(self, first: str, second: str) -> None:
+        """Exchanges the names of two collections of one tenant, atomically.
+
+        After `IndeterminateError`, compare their history versions: a second swap undoes the first.
+        """
+        request = api.SwapCollectionsRequest(first=first, second=second)
+        self._connection.mutate(request, api.SwapCollectionsResponse)
+
     def list_collections(self, tenant: str = "") -> list[Collection]:
         """Lists the collections of `tenant`, or of every tenant that the credential may see."""
         request = api.ListCollectionsRequest(tenant=tenant)

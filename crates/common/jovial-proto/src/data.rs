@@ -1,5 +1,6 @@
 //! Requests to partitions. Each goes to the partition's leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,6 +105,8 @@ pub struct TransactionPart {
     /// The participant that waits for a floor, or `None` for the lowest. It is the same in every part, and
     /// needs cluster version 6.
     pub floor_partition: Option<GroupId>,
+    /// The name version that each of its collections must have, unless that is 0.
+    pub name_versions: BTreeMap<CollectionId, u64>,
 }
 
 impl TransactionPart {
@@ -164,7 +167,7 @@ pub struct StagedRows {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
     /// Supersedes the write handle of each source, of all or none. Refused with `conflict` if an
-    /// expected generation is given and differs. Returns `Writers`.
+    /// expected generation is given and differs, and with `Moved` if a renamed source has none. Returns `Writers`.
     OpenWriters(Vec<(CollectionId, Option<u64>)>),
     /// Returns `Done`.
     Append(Append),
@@ -179,7 +182,12 @@ pub enum Mutation {
     ReleaseHolds { hold: u64, collections: Vec<CollectionId> },
     /// Replaces the metadata if its version is `expected_version` (0 at first), which then rises:
     /// by one, or past the versions that a predecessor may have used. Returns `MetadataVersion`.
-    SetMetadata { collection: CollectionId, expected_version: u64, metadata: Bytes },
+    SetMetadata {
+        collection: CollectionId,
+        expected_version: u64,
+        metadata: Bytes,
+        name_version: u64,
+    },
     /// Stores one chunk of a large write, invisibly. It is dropped with the lease. Returns `Done`.
     Stage { collection: CollectionId, stage: u64, rows: Rows },
     /// Drops an uncommitted stage. Returns `Done`.
@@ -318,7 +326,10 @@ pub struct CollectionDescription {
     pub since: Timestamp,
     pub upper: Timestamp,
     pub retention: Duration,
+    /// A client also sets it for a handle whose name the collection has lost in a rename.
     pub is_dropped: bool,
+    /// See [`crate::control::Naming::version`].
+    pub name_version: u64,
     pub metadata_version: u64,
     pub metadata: Bytes,
     /// The generation of a source's write handle, and the lease that opened it or, if it is shared,
@@ -347,7 +358,7 @@ pub struct CollectionDescription {
     pub lowest_hold: Option<(LeaseId, Timestamp)>,
     /// The timestamp of the lowest savepoint.
     pub savepoint_since: Option<Timestamp>,
-    /// When the collection got its name: `MAX` while it is hidden, and `MIN` before release 0.4.0.
+    /// When the collection got its first name: `MAX` while it is hidden, and `MIN` before release 0.4.0.
     pub created_at: Timestamp,
     /// The last timestamp at which a dropped collection existed.
     pub dropped_at: Option<Timestamp>,

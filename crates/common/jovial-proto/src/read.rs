@@ -136,6 +136,8 @@ pub struct ReadTarget {
     /// The read is refused unless the collection has this version. Without one, a source is read only
     /// from its `unversioned_since` to the present.
     pub history_version: Option<u64>,
+    /// The read is refused as `Moved` unless the collection has this name version.
+    pub name_version: u64,
 }
 
 /// The position of the last row that a page covered. The next page starts above it.

@@ -36,7 +36,7 @@ pub enum Refusal {
     /// The stamp was not below the lease token's expiry. Renew the lease and retry.
     StaleLeaseToken,
     /// The partition does not serve `collection`: it is moving, has moved, was removed or is not
-    /// created yet. Resolve it in the catalog again, and retry after a backoff.
+    /// created yet, or has another name version. Resolve it in the catalog again, and retry after a backoff.
     Moved { collection: CollectionId },
     /// Transaction recovery aborted the attempt, or it met an undecided transaction. Retry.
     Aborted,

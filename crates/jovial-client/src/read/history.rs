@@ -22,6 +22,9 @@ use super::list_collections;
 use super::time::list_sources;
 use crate::{Client, Collection, ReadTarget};
 
+/// 2^64 divided by the golden ratio. The top 53 bits of a product with it are a hash.
+const NAME_MIX_FACTOR: u64 = 0x9E37_79B9_7F4A_7C15;
+
 /// What one handle of a collection and its clones know of its history.
 #[derive(Debug, Default)]
 pub(crate) struct HandleHistory {
@@ -56,13 +59,21 @@ impl Collection {
     }
 
     /// Returns the one version that stands for those of `collections`: the exclusive or over the
-    /// distinct collections that have one. For a single collection, that is its own.
+    /// distinct collections that have one. For a single collection, that is its own. Among several, the
+    /// version of a renamed one is mixed with its name version, so that a swap changes the result.
     pub fn combine_history_versions<'a>(
         collections: impl IntoIterator<Item = &'a Self>,
     ) -> Option<u64> {
-        let versions =
-            collections.into_iter().filter_map(|it| Some((it.id(), it.history_version()?)));
-        BTreeMap::from_iter(versions).into_values().reduce(|left, right| left ^ right)
+        let versions = collections.into_iter().filter_map(|it| {
+            Some((it.id(), (it.history_version()?, it.resolved_name().version())))
+        });
+        let versions = BTreeMap::from_iter(versions);
+        let mix_name = |&(version, name_version): &(u64, u64)| match name_version {
+            0 => version,
+            _ if versions.len() == 1 => version,
+            _ => (version ^ name_version).wrapping_mul(NAME_MIX_FACTOR) >> 11,
+        };
+        versions.values().map(mix_name).reduce(|left, right| left ^ right)
     }
 
     /// Records that the caller learns positions of the present history through this handle.
@@ -111,12 +122,12 @@ impl Collection {
     }
 }
 
-/// Returns `targets` with the handles of `replacements` in the place of equal ones.
+/// Returns `targets` with the histories of the equal handles among `replacements`.
 fn replace_handles(targets: &[ReadTarget], replacements: &[Collection]) -> Vec<ReadTarget> {
     let by_id = BTreeMap::from_iter(replacements.iter().map(|it| (it.id(), it)));
     let replace = |target: &ReadTarget| {
         let collection = by_id.get(&target.collection.id()).map_or(&target.collection, |it| it);
-        ReadTarget { collection: collection.clone(), ..target.clone() }
+        ReadTarget { collection: target.collection.with_history_of(collection), ..target.clone() }
     };
     targets.iter().map(replace).collect()
 }
@@ -244,6 +255,7 @@ impl Client {
         self.check_history_versions(&Vec::from_iter(usable)).await?;
         let handles = self.choose_usable_versions(positions).await?;
         let positions = handles.iter().zip(positions).map(|(handle, (_, at))| (handle, *at));
+        positions.clone().try_for_each(|(handle, at)| handle.check_name_since(at))?;
         let selected = self.select_off_timeline(positions.collect(), MAX_UNVERSIONED_LEAD).await?;
         let Some((source, timestamp)) = selected.first() else { return Ok(()) };
         let message = format!(

@@ -229,6 +229,7 @@ impl Lease {
         .await?;
         collections.iter().for_each(Collection::mark_observed);
         let versioned = list_collections(&targets);
+        versioned.iter().try_for_each(|it| it.check_name_since(start_timestamp))?;
         let history_version = Collection::combine_history_versions(&list_sources(&versioned))
             .or(options.history_version);
         let has_table = collections.iter().any(|it| it.kind() == CollectionKind::Table);
@@ -684,7 +685,9 @@ impl Merger {
             }
             let page = request_page(&client, call.with_max_wait(max_wait), request).await?;
             if page.is_none() {
-                pager.follow_moves(&client, &Backoff::default(), client.get_deadline()).await?;
+                pager
+                    .follow_moves(&client, time, &Backoff::default(), client.get_deadline())
+                    .await?;
             }
             Ok(page)
         };

@@ -269,7 +269,7 @@ impl Client {
         timestamp: Timestamp,
         deadline: Instant,
     ) -> Result<()> {
-        let mut collection = collection.with_history_version(None);
+        let mut collection = collection.follow_renames().with_history_version(None);
         // The wait returns no contents, so it may use any history.
         if self.may_be_off_timeline(&collection, timestamp) {
             collection = self.fetch_versioned_handles(&[collection]).await?.remove(0);
@@ -427,6 +427,7 @@ impl Client {
             if let ReadTime::At(timestamp) = time { Some(timestamp) } else { after }
         {
             self.check_reachable(collections(), bound).await?;
+            collections().try_for_each(|it| it.check_name_since(after.unwrap_or(bound)))?;
         }
         let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
         // One partition picks the timestamp itself, which saves a round trip. Not so the latest
@@ -456,6 +457,7 @@ impl Client {
             )));
         }
         let timestamp = timestamp.max(after);
+        collections().try_for_each(|it| it.check_name_since(timestamp))?;
         let _ = chosen_timestamp.set(timestamp);
         let first_pages: Vec<_> =
             unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();

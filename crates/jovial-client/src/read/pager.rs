@@ -82,6 +82,14 @@ impl Pager {
         self.after >= Some(timestamp)
     }
 
+    /// Returns the timestamp of a read at `time` that a later rename need not end. It ends a listen.
+    fn get_past_timestamp(&self, time: ReadTime) -> Option<Timestamp> {
+        match time {
+            ReadTime::At(timestamp) if !self.options.is_listen => Some(timestamp),
+            _ => None,
+        }
+    }
+
     /// Returns the call and the request for the next page. A continuation overrides `time`.
     pub fn build_request(
         &self,
@@ -89,14 +97,16 @@ impl Pager {
         max_wait: Duration,
         deadline: Instant,
     ) -> (Call, ReadRequest) {
+        let time =
+            self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));
+        let past_timestamp = self.get_past_timestamp(time);
         let convert = |(_, target): &(u32, ReadTarget)| read::ReadTarget {
             collection: target.collection.id(),
             range: target.range.clone(),
             shard: target.shard,
             history_version: target.collection.history_version(),
+            name_version: target.collection.get_name_version_at(past_timestamp),
         };
-        let time =
-            self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));
         let cursor = self.continuation.as_ref().map(|(_, cursor)| cursor.clone());
         let query = Query {
             targets: self.targets.iter().map(convert).collect(),
@@ -159,7 +169,7 @@ impl Pager {
                 pagers.push(pager);
                 return Ok((chunks, pagers));
             }
-            pager.follow_moves(client, &backoff, deadline).await?;
+            pager.follow_moves(client, ReadTime::At(timestamp), &backoff, deadline).await?;
             pagers.extend(pager.regroup());
         }
         Ok((Vec::new(), pagers))
@@ -168,12 +178,13 @@ impl Pager {
     pub async fn follow_moves(
         &self,
         client: &Client,
+        time: ReadTime,
         backoff: &Backoff,
         deadline: Instant,
     ) -> Result<()> {
         let tried: Vec<_> =
             self.collections().map(|collection| (collection, self.partition)).collect();
-        client.follow_moves(&tried, backoff, deadline).await
+        client.follow_moves_at(&tried, self.get_past_timestamp(time), backoff, deadline).await
     }
 
     /// Splits the targets by their current partitions, without losing or repeating a row.

@@ -74,6 +74,7 @@ mod tests {
             range,
             shard: None,
             history_version: None,
+            name_version: 0,
         }];
         let request = Request::Data(DataRequest::Read(ReadRequest::new(
             GroupId(2),

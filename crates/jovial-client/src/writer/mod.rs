@@ -153,12 +153,25 @@ impl Lease {
         }
         let (deadline, may_have_effect) = (self.client().get_deadline(), &AtomicBool::new(false));
         let open = |partition, indexes: Vec<usize>| async move {
-            let writers = indexes
-                .into_iter()
-                .map(|index| (sources[index].id(), expected_generation))
-                .collect();
+            let sources = Vec::from_iter(indexes.into_iter().map(|index| &sources[index]));
+            // The request has no name versions, so a renamed source needs its current generation.
+            let renamed = sources.iter().filter(|it| it.has_been_renamed()).copied().cloned();
+            let renamed = Vec::from_iter(renamed);
+            let descriptions = self.client().describe_live_collections(&renamed).await?;
+            let mut generations = descriptions.iter().map(|it| it.writer.map_or(0, |it| it.0));
+            let choose_generation = |source: &&Collection| {
+                let current = renamed.contains(source).then(|| generations.next()).flatten();
+                (source.id(), expected_generation.or(current))
+            };
+            let writers = sources.iter().map(choose_generation).collect();
             let outcome =
                 self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await;
+            if expected_generation.is_none()
+                && matches!(&outcome, Err(Failure::Error(Error { kind: ErrorKind::Conflict, .. })))
+                && !renamed.is_empty()
+            {
+                return Ok(Vec::new());
+            }
             if matches!(
                 &outcome,
                 Ok(_) | Err(Failure::Error(Error { kind: ErrorKind::Indeterminate, .. }))

@@ -746,6 +746,80 @@ async fn restore_each_definition_of_a_view_that_was_replaced_while_the_backup_wa
     assert_eq!(restored_keys, keys);
 }
 
+#[test]
+fn restore_the_names_of_the_timestamp() {
+    let cluster = TestCluster::start(1);
+    let location = get_path(&cluster, "backup");
+    let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
+    cluster.run(&["collection", "create", "t/a", "t/b", "t/clock", "other/a"]);
+    for name in ["t/a", "t/b", "other/a"] {
+        cluster.commit_row(name, name, "");
+    }
+    let inputs = ["--input", "t/a", "--input", "other/a"];
+    cluster.run(
+        &[&["view", "create", "t/v", "--cluster", "c1", "--op", "union"], &inputs[..]].concat(),
+    );
+    cluster.run(&["collection", "rename", "other/a", "other/b"]);
+    let mut backup = Some(start_backup(&cluster, &location));
+    // Each step has the names of the two tables and of the view after it. The backup is down for two.
+    let steps = [
+        (["swap", "t/a", "t/b"], ["b", "a", "v"]),
+        (["rename", "t/v", "t/w"], ["b", "a", "w"]),
+        (["rename", "t/b", "t/v"], ["v", "a", "w"]),
+        (["swap", "t/v", "t/w"], ["w", "a", "v"]),
+    ];
+    let mut expectations = vec![(cluster.commit_row("t/clock", "", ""), ["a", "b", "v"])];
+    for (index, (arguments, names)) in steps.into_iter().enumerate() {
+        backup.take_if(|_| index == 2);
+        cluster.run(&[&["collection"], &arguments[..]].concat());
+        expectations.push((cluster.commit_row("t/clock", "", ""), names));
+    }
+    wait_for_coverage(&start_backup(&cluster, &location), expectations[4].0);
+    let single = get_path(&cluster, "single");
+    cluster.run(&["backup", &single, "--tenant", "t"]);
+
+    let check_tenant = |tenant: &str, names: [&str; 3]| {
+        let [first, second, view] = names.map(|name| format!("{tenant}/{name}"));
+        assert_eq!(list_names(&cluster, tenant).len(), 4);
+        assert_eq!([cluster.read_keys(&first), cluster.read_keys(&second)], [["t/a"], ["t/b"]]);
+        cluster.commit_row(&first, "z", "");
+        assert_eq!(cluster.read_keys(&view), ["other/a", "t/a", "z"], "{view}");
+    };
+    for (index, (timestamp, names)) in expectations.iter().enumerate() {
+        restore_tenant(&cluster, &location, *timestamp, &format!("c{index}")).expect_success();
+        check_tenant(&format!("c{index}"), *names);
+    }
+    cluster.run(&["restore", &single, "--tenant", "t", "--as", "single"]);
+    check_tenant("single", expectations[4].1);
+    cluster.run(&["collection", "swap", "single/w", "single/a"]);
+    assert_eq!(cluster.read_keys("single/w"), ["t/b"]);
+}
+
+#[test]
+fn back_up_whole_swaps_while_they_follow_each_other() {
+    let cluster = TestCluster::start(1);
+    let location = get_path(&cluster, "backup");
+    cluster.run(&["collection", "create", "t/a", "t/b"]);
+    let backup = start_backup(&cluster, &location);
+    let (mut commits, single) = (Vec::new(), |index| get_path(&cluster, &format!("single{index}")));
+    std::thread::scope(|scope| {
+        let backups =
+            scope.spawn(|| (0..4).for_each(|it| _ = cluster.run(&["backup", &single(it)])));
+        while commits.len() < 4 || !backups.is_finished() {
+            commits.push(cluster.commit_row("t/a", &format!("{:04}", commits.len()), ""));
+            cluster.run(&["collection", "swap", "t/a", "t/b"]);
+        }
+    });
+    wait_for_coverage(&backup, commits[3]);
+    for (index, timestamp) in commits.into_iter().take(4).enumerate() {
+        restore_tenant(&cluster, &location, timestamp, &format!("c{index}")).expect_success();
+        assert_eq!(cluster.read_keys(&format!("c{index}/a")).last(), Some(&format!("{index:04}")));
+        let tenant = format!("s{index}");
+        cluster.run(&["restore", &single(index), "--tenant", "t", "--as", &tenant]);
+        assert_eq!(list_names(&cluster, &tenant), ["a", "b"]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn omit_the_append_that_skipped_the_restored_timestamp() {
     let cluster = TestCluster::start(1);

@@ -131,6 +131,7 @@ async fn refuse_every_mutation_of_replaced_leader_on_untouched_partitions() {
             collection: source.id(),
             expected_version: 0,
             metadata: "m".into(),
+            name_version: 0,
         },
     ];
     let mut requests = mutations.map(mutate).to_vec();

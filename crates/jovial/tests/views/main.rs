@@ -1,5 +1,6 @@
 //! Views through the failures of workers, controllers and whole clusters.
 
+mod renames;
 mod replacement;
 mod replicas;
 

@@ -270,14 +270,26 @@ pub async fn list_views(client: &Client) -> Result<Vec<ViewDefinition>> {
     Ok(list_records(client).await?.into_iter().map(|record| record.view).collect())
 }
 
-/// Returns the records whose outputs are visible, in order of name.
+/// Returns the records whose outputs are visible, with the current names and in their order.
 pub(crate) async fn list_records(client: &Client) -> Result<Vec<DefinitionRecord>> {
-    let views: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
-    let ids: Vec<_> = views.iter().map(|record| record.view.output.id).collect();
-    let pairs = views.into_iter().zip(client.get_catalog_entries(&ids).await?);
-    let pairs =
-        pairs.filter(|(_, entry)| entry.as_ref().is_some_and(|it| !it.is_dropped && !it.is_hidden));
-    Ok(pairs.map(|(view, _)| view).collect())
+    let mut records: Vec<DefinitionRecord> =
+        read_records(client, &get_views_table_spec().name).await?;
+    let views = records.iter().flat_map(DefinitionRecord::iter_definitions);
+    let ids = BTreeSet::from_iter(views.flat_map(|it| it.iter_collections()).map(|it| it.id));
+    let entries = client.get_catalog_entries(&Vec::from_iter(ids)).await?.into_iter().flatten();
+    let entries = BTreeMap::from_iter(entries.map(|entry| (entry.id, entry)));
+    records.retain(|record| {
+        entries.get(&record.view.output.id).is_some_and(|it| !it.is_dropped && !it.is_hidden)
+    });
+    for view in records.iter_mut().flat_map(DefinitionRecord::iter_definitions_mut) {
+        for reference in view.inputs.iter_mut().chain([&mut view.output]) {
+            if let Some(entry) = entries.get(&reference.id) {
+                reference.name = entry.name.to_string();
+            }
+        }
+    }
+    records.sort_by(|left, right| left.view.output.name.cmp(&right.view.output.name));
+    Ok(records)
 }
 
 /// Keeps the view definitions readable at every timestamp from its creation on.

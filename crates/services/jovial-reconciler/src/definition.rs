@@ -1,5 +1,5 @@
-//! The rows of the system tables. The key of a definition or an assignment is the view's name. Each
-//! value is versioned JSON.
+//! The rows of the system tables. The key of a definition or an assignment is the name that the view
+//! was created with, which several views can share after a rename. Each value is versioned JSON.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ const SYSTEM_TABLE_RETENTION: Duration = Duration::from_secs(60);
 pub struct CollectionReference {
     /// The identifier, by which the collection is resolved.
     pub id: CollectionId,
-    /// `TENANT/NAME`.
+    /// `TENANT/NAME`. In a stored row, a rename may have made it outdated.
     pub name: String,
 }
 
@@ -98,6 +98,10 @@ impl DefinitionRecord {
 
     pub fn iter_definitions(&self) -> impl Iterator<Item = &ViewDefinition> {
         self.predecessor.iter().chain([&self.view])
+    }
+
+    pub fn iter_definitions_mut(&mut self) -> impl Iterator<Item = &mut ViewDefinition> {
+        self.predecessor.iter_mut().chain([&mut self.view])
     }
 
     pub fn iter_inputs(&self) -> impl Iterator<Item = &CollectionReference> {

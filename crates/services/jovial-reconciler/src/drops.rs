@@ -9,7 +9,7 @@ use jovial_client::{
 
 use crate::catalog::{ensure_table, ignore_not_found, read_records, retract_definition};
 use crate::definition::{DefinitionRecord, decode_records, encode_record, get_views_table_spec};
-use crate::{CollectionReference, ViewDefinition, list_views, repair_views};
+use crate::{CollectionReference, list_views, repair_views};
 
 /// What a drop does about the views that read its collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,10 +38,14 @@ pub async fn drop_collections(
     if mode == DropMode::Force || !has_affected_view(client, &ids, mode).await? {
         return client.drop_collections(collections).await.map(|()| Vec::new());
     }
+    // Once the views are marked, the drop completes whatever the names are by then.
+    client.check_names(collections).await?;
+    let collections = &Vec::from_iter(collections.iter().map(Collection::follow_renames));
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "drop")).await?;
     let drop_all = async {
         repair_views(&lease).await?;
-        let views = mark_definitions(&lease, &ids, mode, &is_authorized).await?;
+        let names = list_view_names(client).await?;
+        let views = mark_definitions(&lease, &ids, mode, &is_authorized, &names).await?;
         let result = client.drop_collections(collections).await;
         if views.is_empty() {
             return result.map(|()| Vec::new());
@@ -59,12 +63,24 @@ pub async fn drop_collections(
             Ok(())
         };
         complete.await.map_err(describe_incomplete_drop)?;
-        Ok(views.into_iter().filter(|it| !ids.contains(&it.id)).map(|it| it.name).collect())
+        let others = views.iter().filter(|it| !ids.contains(&it.id));
+        Ok(others.map(|it| get_name(&names, it).to_owned()).collect())
     };
     let result = drop_all.await;
     // A lease that is not closed expires by itself.
     let _ = lease.close().await;
     result
+}
+
+/// The current name of each view.
+type ViewNames = BTreeMap<CollectionId, String>;
+
+async fn list_view_names(client: &Client) -> Result<ViewNames> {
+    Ok(list_views(client).await?.into_iter().map(|it| (it.output.id, it.output.name)).collect())
+}
+
+fn get_name<'a>(names: &'a ViewNames, output: &'a CollectionReference) -> &'a str {
+    names.get(&output.id).unwrap_or(&output.name)
 }
 
 /// Returns whether one of `ids` is a view's input or output.
@@ -98,10 +114,9 @@ fn describe_incomplete_drop(error: Error) -> Error {
 /// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let client = lease.client();
-    let was_defined = repair_views(lease).await?.iter().any(|view| view.output.name == name);
-    let views = list_views(client).await?;
-    let Some(ViewDefinition { output, .. }) = views.iter().find(|view| view.output.name == name)
-    else {
+    let (defined, names) = (repair_views(lease).await?, list_view_names(client).await?);
+    let Some((id, _)) = names.iter().find(|(_, current)| *current == name) else {
+        let was_defined = defined.iter().any(|view| get_name(&names, &view.output) == name);
         if was_defined || drop_undefined_output(client, name).await? {
             return Ok(());
         }
@@ -110,8 +125,13 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let tenant = name.split('/').next();
     // The caller may be a tenant, which must not learn the names of another's views.
     let is_own = |reader: &str| reader.split('/').next() == tenant;
-    mark_definitions(lease, &[output.id].into(), DropMode::Restrict, &is_own).await?;
-    complete_drop(lease, output).await.map_err(describe_incomplete_drop)
+    let marked =
+        mark_definitions(lease, &[*id].into(), DropMode::Restrict, &is_own, &names).await?;
+    // Another call may have marked it, and then retracts the definition.
+    let unmarked = CollectionReference { id: *id, name: name.to_owned() };
+    complete_drop(lease, marked.first().unwrap_or(&unmarked))
+        .await
+        .map_err(describe_incomplete_drop)
 }
 
 /// Begins the drop of the views among `ids` and, for a cascade, of their readers. Returns them all.
@@ -120,6 +140,7 @@ async fn mark_definitions(
     ids: &BTreeSet<CollectionId>,
     mode: DropMode,
     is_authorized: &(impl Fn(&str) -> bool + Sync),
+    names: &ViewNames,
 ) -> Result<Vec<CollectionReference>> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let revisions = fetch_replaced_revisions(lease.client()).await?;
@@ -142,7 +163,11 @@ async fn mark_definitions(
                 break;
             }
             let outputs = Vec::from_iter(readers.iter().map(|(_, record)| &record.view.output));
-            check_readers(&outputs, mode, is_authorized)?;
+            check_readers(
+                &Vec::from_iter(outputs.iter().map(|it| get_name(names, it))),
+                mode,
+                is_authorized,
+            )?;
             ids.extend(outputs.iter().map(|output| output.id));
             dropped.extend(readers);
         }
@@ -150,7 +175,7 @@ async fn mark_definitions(
         for (row, record) in records {
             let effective = select_effective(&record);
             if effective.revision != record.view.revision {
-                check_readers(&[&effective.output], mode, is_authorized)?;
+                check_readers(&[get_name(names, &effective.output)], mode, is_authorized)?;
             }
             transaction.write(&table, row.key, row.value, -row.diff);
             transaction.write(
@@ -187,16 +212,16 @@ async fn fetch_replaced_revisions(client: &Client) -> Result<BTreeMap<Collection
 
 /// Fails with `conflict` unless a drop in `mode` may take `readers` with it.
 fn check_readers(
-    readers: &[&CollectionReference],
+    readers: &[&str],
     mode: DropMode,
     is_authorized: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    let problem = match readers.iter().all(|reader| is_authorized(&reader.name)) {
+    let problem = match readers.iter().all(|reader| is_authorized(reader)) {
         false => "a view of another tenant depends on a collection to drop".into(),
         true if mode == DropMode::Cascade => return Ok(()),
         true => format!(
             "view {:?} reads a collection to drop, so drop the readers first, or cascade",
-            readers[0].name
+            readers[0]
         ),
     };
     Err(Error::new(ErrorKind::Conflict, format!("{problem}: reader_count={}", readers.len())))

@@ -17,8 +17,7 @@ use jovial_client::{
 };
 
 use crate::catalog::{
-    check_chains, check_inputs, ensure_table, list_records, read_records, replace_contents,
-    validate_plan,
+    check_chains, check_inputs, ensure_table, list_records, read_records, validate_plan,
 };
 use crate::creation_hold::CreationHold;
 use crate::definition::{DefinitionRecord, decode_records, encode_record, get_views_table_spec};
@@ -203,18 +202,28 @@ async fn update_record(
     check_records: impl Fn(&[DefinitionRecord]) -> Result<()> + Sync,
 ) -> Result<()> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
-    let name = &expected.view.output.name;
-    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        if decode_records::<DefinitionRecord>(snapshot.rows(0)) != std::slice::from_ref(expected) {
-            let message = format!("another call is changing view {name}");
-            return Err(Error::new(ErrorKind::Conflict, message));
-        }
-        check_records(&decode_records(snapshot.rows(1)))?;
-        let rows = [(name.as_bytes(), encode_record(replacement))];
-        Ok(replace_contents(transaction, &table, snapshot, rows.into_iter()))
+    let output = &expected.view.output;
+    // The names may differ after a rename.
+    let identify = |record: &DefinitionRecord| {
+        (record.is_dropping, Vec::from_iter(record.iter_definitions().map(ViewDefinition::get_id)))
     };
-    let targets = [ReadTarget::key(&table, name.as_bytes()), ReadTarget::all(&table)];
-    lease.read_then_write(&targets, plan).await.map(drop)
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
+        let (rows, records): (Vec<_>, Vec<_>) = snapshot.rows(0).filter_map(decode_row).unzip();
+        let Some(index) = records.iter().position(|it| identify(it) == identify(expected)) else {
+            let message = format!("another call is changing view {}", output.name);
+            return Err(Error::new(ErrorKind::Conflict, message));
+        };
+        check_records(&records)?;
+        let (row, mut replacement) = (rows[index], replacement.clone());
+        for view in replacement.iter_definitions_mut() {
+            view.output = records[index].view.output.clone();
+        }
+        transaction.write(&table, row.key, row.value, -row.diff);
+        transaction.write(&table, row.key, &encode_record(&replacement), 1);
+        Ok(())
+    };
+    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
 }
 
 async fn resolve_output(client: &Client, view: &ViewDefinition) -> Result<Collection> {

@@ -421,7 +421,13 @@ async fn register_node(
         }
         let Some(current_token) = *token else { continue };
         let mutation = CatalogMutation::RegisterNode(own.clone());
-        match send_request(CatalogRequest::Mutate { token: current_token, mutation }).await {
+        match send_request(CatalogRequest::Mutate {
+            token: current_token,
+            mutation,
+            name_versions: Default::default(),
+        })
+        .await
+        {
             Ok(Ok(Response::Control(ControlResponse::Registered { topology, .. }))) => {
                 return Ok(Some(topology));
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +12,7 @@ use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
     Lease, QueryOptions, Quota, ReadTarget, ReadTime, Settings, Timestamp, record_stream_losses,
 };
-use jovial_reconciler::{DefinitionHistory, ViewDefinition};
+use jovial_reconciler::{CollectionReference, DefinitionHistory, ViewDefinition};
 use tokio::time::Instant;
 
 use crate::archive::{
@@ -178,27 +179,34 @@ async fn choose_cut_with_views(
     let has_taken_effect =
         |view: &ViewDefinition| revisions.contains(&(view.output.id, view.revision));
     let mut views = definitions.read_at(cut.timestamp, has_taken_effect).await?;
-    let mut present: HashSet<_> = cut.collections.iter().map(|(it, _)| it.id()).collect();
-    views.retain(|view| present.contains(&view.output.id));
+    let mut present =
+        BTreeMap::from_iter(cut.names.iter().map(|(id, name)| (*id, Some(name.clone()))));
+    views.retain(|view| present.contains_key(&view.output.id));
     if tenant.is_some() {
         // An input may belong to another tenant.
         let inputs = views.iter().flat_map(|view| &view.inputs).map(|input| input.id);
         let entries = client.get_catalog_entries(&inputs.collect::<Vec<_>>()).await?;
-        present.extend(entries.iter().flatten().filter(|it| !it.is_dropped).map(|it| it.id));
+        for entry in entries.into_iter().flatten().filter(|it| !it.is_dropped) {
+            present.entry(entry.id).or_insert(Some(entry.name));
+        }
     }
     Ok((cut, convert_views(views, &present)))
 }
 
-/// Marks each input of `views` that is not `present` as dropped.
+/// Marks each input of `views` that is not `present` as dropped. `present` has the name of each
+/// collection that may have been renamed since the view's definition.
 pub(crate) fn convert_views(
     views: Vec<ViewDefinition>,
-    present: &HashSet<CollectionId>,
+    present: &BTreeMap<CollectionId, Option<Arc<str>>>,
 ) -> Vec<ViewRecord> {
+    let get_name = |CollectionReference { id, name }| {
+        present.get(&id).and_then(Option::as_deref).map_or(name, str::to_owned)
+    };
     let convert_view = |ViewDefinition { output, cluster, plan, inputs, .. }| {
         let dropped_inputs =
-            (0..inputs.len()).filter(|index| !present.contains(&inputs[*index].id)).collect();
-        let inputs = inputs.into_iter().map(|input| input.name).collect();
-        ViewRecord { name: output.name, cluster, plan, inputs, dropped_inputs }
+            (0..inputs.len()).filter(|index| !present.contains_key(&inputs[*index].id)).collect();
+        let inputs = inputs.into_iter().map(get_name).collect();
+        ViewRecord { name: get_name(output), cluster, plan, inputs, dropped_inputs }
     };
     views.into_iter().map(convert_view).collect()
 }
@@ -255,7 +263,7 @@ async fn copy_collection(
     let (collection, description) = entry;
     let since = cut.hold.get_since(collection).context("the collection is not held")?;
     let CollectionDescription { retention, metadata_version, upper, closed, .. } = *description;
-    let (name, metadata) = (collection.name().to_owned(), description.metadata.clone());
+    let (name, metadata) = (cut.names[&collection.id()].to_string(), description.metadata.clone());
     let mut record = CollectionRecord::new(
         name,
         collection.kind(),

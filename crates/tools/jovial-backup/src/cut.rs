@@ -11,7 +11,9 @@
 //! attempt describes them first. After a failure of
 //! the first check, the store defers its deletions for longer than an attempt takes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_client::limits::MAX_DELETION_DELAY;
@@ -23,6 +25,8 @@ use jovial_proto::control::CollectionEntry;
 use jovial_reconciler::SYSTEM_TENANT;
 use tokio::time::Instant;
 
+use crate::names::LaterNames;
+
 /// The table with the definitions of all views.
 pub(crate) const VIEWS_TABLE_NAME: &str = "system/views";
 /// How long attempts go on, unless the client's timeout is longer.
@@ -33,6 +37,8 @@ const MIN_DELETION_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Cut {
     pub timestamp: Timestamp,
     pub collections: Vec<(Collection, CollectionDescription)>,
+    /// The name of each of `collections` at `timestamp`, which its handle may not have.
+    pub names: BTreeMap<CollectionId, Arc<str>>,
     pub hold: ReadHold,
 }
 
@@ -42,6 +48,8 @@ struct CutBuilder<'a> {
     /// `held` has every collection of this catalog version, and the dropped ones that it had before.
     catalog_version: u64,
     held: BTreeMap<CollectionId, Collection>,
+    /// The name in the first entry of each collection, and the later ones.
+    names: BTreeMap<CollectionId, (Arc<str>, LaterNames)>,
     hold: ReadHold,
     /// The collections whose metadata has made an attempt fail.
     contended: BTreeSet<Collection>,
@@ -52,15 +60,17 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
     let timeout = lease.client().timeout().max(MIN_TIMEOUT);
     let deadline = Instant::now() + timeout;
     let hold = lease.acquire_holds(&[], HoldMode::AtLeast).await?;
-    let (catalog_version, held, contended) = Default::default();
-    let mut builder = CutBuilder { lease, tenant, catalog_version, held, hold, contended };
+    let (catalog_version, held, names, contended) = Default::default();
+    let mut builder = CutBuilder { lease, tenant, catalog_version, held, names, hold, contended };
     builder.hold_listed_collections().await?;
     while Instant::now() < deadline {
         if let Some((timestamp, collections)) = builder.attempt_cut().await? {
             let included: BTreeSet<_> = collections.iter().map(|(it, _)| it.id()).collect();
+            let get_name = |id: &CollectionId| (*id, builder.get_name(*id, timestamp).clone());
+            let names = included.iter().map(get_name).collect();
             builder.held.retain(|id, _| !included.contains(id));
             builder.hold.remove(&Vec::from_iter(builder.held.into_values())).await?;
-            return Ok(Cut { timestamp, collections, hold: builder.hold });
+            return Ok(Cut { timestamp, collections, names, hold: builder.hold });
         }
     }
     let message = format!(
@@ -96,6 +106,11 @@ pub(crate) async fn add_existing_holds(
 }
 
 impl CutBuilder<'_> {
+    fn get_name(&self, id: CollectionId, timestamp: Timestamp) -> &Arc<str> {
+        let (first, later) = &self.names[&id];
+        later.find_name(timestamp).unwrap_or(first)
+    }
+
     async fn attempt_cut(
         &mut self,
     ) -> Result<Option<(Timestamp, Vec<(Collection, CollectionDescription)>)>> {
@@ -128,8 +143,8 @@ impl CutBuilder<'_> {
         }
         // If a drop and a create of one name overlap on two partitions, the create supersedes.
         described
-            .sort_by(|(left, _), (right, _)| left.name().cmp(right.name()).then(right.cmp(left)));
-        described.dedup_by(|(left, _), (right, _)| left.name() == right.name());
+            .sort_by_cached_key(|(it, _)| (self.get_name(it.id(), timestamp), Reverse(it.id())));
+        described.dedup_by_key(|(it, _)| self.get_name(it.id(), timestamp));
         Ok(is_exact.then_some((timestamp, described)))
     }
 
@@ -165,6 +180,10 @@ impl CutBuilder<'_> {
 
     /// Holds those of `entries` that still exist, and returns whether all do.
     async fn hold_entries(&mut self, entries: &[CollectionEntry]) -> Result<bool> {
+        for entry in entries {
+            let create = || (entry.name.clone(), LaterNames::default());
+            self.names.entry(entry.id).or_insert_with(create).1.add_entry(entry);
+        }
         let is_missing = |entry: &&CollectionEntry| {
             !entry.is_hidden && is_backed_up(&entry.name) && !self.held.contains_key(&entry.id)
         };

@@ -22,6 +22,7 @@ mod files;
 mod idempotency;
 mod import;
 mod load;
+mod names;
 mod restore;
 mod restore_progress;
 mod row_file;

@@ -1,5 +1,6 @@
 //! Tenants, collections and changes to the cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,12 @@ pub fn get_token_outcome_count(token: IdempotencyToken) -> u64 {
 pub enum CatalogRequest {
     /// `token` is from [`create_catalog_token`]. If the catalog may have evicted its outcome, this
     /// send has no effect and fails with `indeterminate`.
-    Mutate { token: IdempotencyToken, mutation: CatalogMutation },
+    /// It fails with `not_found` if a collection has another name version than in `name_versions`.
+    Mutate {
+        token: IdempotencyToken,
+        mutation: CatalogMutation,
+        name_versions: BTreeMap<CollectionId, u64>,
+    },
     /// Returns `Collections`. Each name is `TENANT/NAME`. A dropped collection has no name.
     ResolveNames(Vec<String>),
     /// Returns `Collections`, with the dropped ones that are still held.
@@ -133,6 +139,11 @@ pub enum CatalogMutation {
     DropTenant(TenantId),
     /// Returns `Done`. `key` names a [`super::Setting`], and `None` restores its default.
     ChangeSetting { key: String, value: Option<String> },
+    /// Returns `Collections`. Starts to give the collection a free name of the same tenant. The rename
+    /// has ended when the entry has no pending name.
+    RenameCollection { collection: CollectionId, name: String },
+    /// Like `RenameCollection`, for two collections that exchange their names.
+    SwapCollections(Vec<CollectionId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,7 +177,9 @@ impl CatalogMutation {
             | Self::CreateSavepoint { collections, .. }
             | Self::AdvanceSavepoint { collections, .. }
             | Self::Restore { step: RestoreStep::Publish { collections, .. }, .. }
+            | Self::SwapCollections(collections)
             | Self::CancelMoves(collections) => collections,
+            Self::RenameCollection { collection, .. } => std::slice::from_ref(collection),
             Self::CreateCollections { .. }
             | Self::CreateHiddenCollections(_)
             | Self::Restore { .. }
@@ -216,6 +229,43 @@ pub struct CollectionEntry {
     pub former_owner: Option<GroupId>,
     /// The lowest since among the savepoints that have the collection.
     pub savepoint_since: Option<Timestamp>,
+    /// `None` until its first rename.
+    pub naming: Option<Arc<Naming>>,
+}
+
+impl CollectionEntry {
+    /// Returns [`Naming::version`], or 0 if it was never renamed.
+    pub fn get_name_version(&self) -> u64 {
+        Naming::get_version(&self.naming)
+    }
+
+    /// Returns the name that a rename in progress will give it.
+    pub fn get_pending_name(&self) -> Option<&Arc<str>> {
+        self.naming.as_ref().filter(|_| !self.is_dropped)?.pending_name.as_ref()
+    }
+}
+
+/// The state of the name of a collection that has been renamed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    /// The *name version*: the catalog version at which the latest rename began or, later, ended. A
+    /// partition refuses a read or a write that carries another.
+    pub version: u64,
+    /// The name version before the latest rename began.
+    pub former_version: u64,
+    /// Set from the beginning of a rename to its end.
+    pub pending_name: Option<Arc<str>>,
+    /// The last timestamp before the collection had its current name.
+    pub renamed_at: Timestamp,
+    /// Another collection may have had the current name until `renamed_at`.
+    pub is_reused: bool,
+}
+
+impl Naming {
+    /// Returns 0 for a collection that was never renamed.
+    pub fn get_version(naming: &Option<Arc<Self>>) -> u64 {
+        naming.as_ref().map_or(0, |naming| naming.version)
+    }
 }
 
 /// A named, durable hold that belongs to no process.

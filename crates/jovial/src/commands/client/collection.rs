@@ -58,6 +58,20 @@ pub enum Command {
         #[arg(long, conflicts_with = "cascade")]
         force: bool,
     },
+    /// Give a collection a free name of the same tenant; its data, holds and views stay with it
+    Rename {
+        #[arg(value_name = "TENANT/OLD")]
+        name: String,
+        #[arg(value_name = "TENANT/NEW")]
+        new_name: String,
+    },
+    /// Exchange the names of two collections of one tenant, atomically
+    Swap {
+        #[arg(value_name = "TENANT/A")]
+        first: String,
+        #[arg(value_name = "TENANT/B")]
+        second: String,
+    },
     /// Remove every row of tables, in one transaction
     Truncate {
         #[arg(required = true, value_name = "TENANT/NAME")]
@@ -172,6 +186,19 @@ impl Command {
                     let record = json!({"name": name, "dropped": true});
                     output.print(&record, format_args!("dropped {name}"))?;
                 }
+            }
+            Self::Rename { name, new_name } => {
+                client
+                    .rename_collection(&client.resolve_collection(&name).await?, &new_name)
+                    .await?;
+                let record = json!({"name": name, "new_name": new_name});
+                output.print(&record, format_args!("renamed {name} to {new_name}"))?;
+            }
+            Self::Swap { first, second } => {
+                let collections = client.resolve_collections(&[&first, &second]).await?;
+                client.swap_collections(&collections[0], &collections[1]).await?;
+                let record = json!({"first": first, "second": second});
+                output.print(&record, format_args!("swapped {first} and {second}"))?;
             }
             Self::Truncate { names } => {
                 let tables = client.resolve_collections(&names).await?;

@@ -303,7 +303,8 @@ impl Committer<'_> {
         // The failed commit has evicted the stale name from the cache.
         if error.kind == ErrorKind::NotFound
             && lines[0].only_piece.is_some()
-            && std::mem::replace(&mut self.repeated_line, first) != first
+            && (std::mem::replace(&mut self.repeated_line, first) != first
+                || jovial_client::is_rename_error(&error))
         {
             self.reopen_stream(error).await.with_context(|| format!("line {first}"))?;
             for piece in lines.into_iter().map_while(|line| line.only_piece) {

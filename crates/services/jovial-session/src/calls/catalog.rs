@@ -67,6 +67,36 @@ impl Session {
         Ok(api::DropCollectionsResponse { views })
     }
 
+    pub async fn rename_collection(
+        &self,
+        caller: &Caller,
+        request: api::RenameCollectionRequest,
+    ) -> Result<api::RenameCollectionResponse> {
+        let names = [request.name, request.new_name];
+        caller.authorize_collections(&names)?;
+        let _permit = self.take_name_memory(caller, &names)?;
+        let rename = retry_stale_names(|| async {
+            let collection = self.client.resolve_collection(&names[0]).await?;
+            self.client.rename_collection(&collection, &names[1]).await
+        });
+        rename.await.map(|()| api::RenameCollectionResponse {})
+    }
+
+    pub async fn swap_collections(
+        &self,
+        caller: &Caller,
+        request: api::SwapCollectionsRequest,
+    ) -> Result<api::SwapCollectionsResponse> {
+        let names = [request.first, request.second];
+        caller.authorize_collections(&names)?;
+        let _permit = self.take_name_memory(caller, &names)?;
+        let swap = retry_stale_names(|| async {
+            let collections = self.client.resolve_collections(&names).await?;
+            self.client.swap_collections(&collections[0], &collections[1]).await
+        });
+        swap.await.map(|()| api::SwapCollectionsResponse {})
+    }
+
     pub async fn list_collections(
         &self,
         caller: &Caller,

@@ -62,7 +62,8 @@ impl Session {
 
     /// Also reports a drop, after which the caller cannot acquire the hold through another session.
     async fn check_readable(&self, caller: &Caller, hold: &ReadHold) -> Result<()> {
-        let (collections, timestamps): (Vec<_>, Vec<_>) = hold.list_sinces().into_iter().unzip();
+        let (collections, timestamps): (Vec<_>, Vec<_>) =
+            hold.list_sinces().into_iter().map(|(it, since)| (it.follow_renames(), since)).unzip();
         let _permit =
             self.read_state.take_units(caller, collections.len() * TARGET_OVERHEAD_BYTES)?;
         let descriptions = self.client.describe_collections(&collections).await?;

@@ -20,7 +20,9 @@ mod view;
 use bytes::Bytes;
 use jovial_api as api;
 use jovial_client::limits::MAX_KEY_BYTES;
-use jovial_client::{Collection, Error, ErrorKind, KeyRange, ReadTime, Result, Timestamp};
+use jovial_client::{
+    Collection, Error, ErrorKind, KeyRange, ReadTime, Result, Timestamp, is_rename_error,
+};
 
 pub use self::control::CallerLease;
 pub use self::stream::ResponseStream;
@@ -28,6 +30,8 @@ use crate::access::Caller;
 use crate::budget::Permit;
 use crate::limits::{CALL_OVERHEAD_BYTES, TARGET_OVERHEAD_BYTES};
 use crate::session::Session;
+
+const MAX_RENAME_RETRIES: usize = 16;
 
 impl Session {
     async fn resolve_collection(&self, caller: &Caller, name: &str) -> Result<Collection> {
@@ -78,13 +82,20 @@ fn check_entry_count(field: &str, entry_count: usize, limit: usize) -> Result<()
 }
 
 /// Repeats `call` once after `not_found`, which evicts the client's cached name of a collection
-/// that was dropped, and may have been created again, through another process.
+/// that was dropped, and may have been created again, through another process. Renames may follow each
+/// other quickly, so it repeats it more often after those.
 pub async fn retry_stale_names<T, F: Future<Output = Result<T>>>(
     call: impl Fn() -> F,
 ) -> Result<T> {
-    match call().await {
-        Err(error) if error.kind == ErrorKind::NotFound => call().await,
-        result => result,
+    let (mut rename_count, mut has_retried) = (0, false);
+    loop {
+        match call().await {
+            Err(error) if is_rename_error(&error) && rename_count < MAX_RENAME_RETRIES => {
+                rename_count += 1
+            }
+            Err(error) if error.kind == ErrorKind::NotFound && !has_retried => has_retried = true,
+            result => return result,
+        }
     }
 }
 

@@ -46,6 +46,8 @@ macro_rules! for_unary_calls {
             list_savepoints(ListSavepointsRequest) -> ListSavepointsResponse;
             create_collections(CreateCollectionsRequest) -> CreateCollectionsResponse;
             drop_collections(DropCollectionsRequest) -> DropCollectionsResponse;
+            rename_collection(RenameCollectionRequest) -> RenameCollectionResponse;
+            swap_collections(SwapCollectionsRequest) -> SwapCollectionsResponse;
             list_collections(ListCollectionsRequest) -> ListCollectionsResponse;
             describe_collection(DescribeCollectionRequest) -> DescribeCollectionResponse;
             set_metadata(SetMetadataRequest) -> SetMetadataResponse;

@@ -136,7 +136,7 @@ impl CatalogState {
         Ok(missing)
     }
 
-    fn find_predecessor(
+    pub(super) fn find_predecessor(
         &self,
         version: StoredVersion,
         name: &str,
@@ -210,6 +210,7 @@ impl CatalogState {
         let missing = self.select_missing(collections, creation == Creation::AllowExisting)?;
         let mut change = Change::default();
         for (_, new) in &missing {
+            self.check_not_pending(&new.name)?;
             let Some(hidden) = self.view.find_hidden_collection(&new.name) else { continue };
             // Version 2 has no record of restores, but only a restore hides a table.
             let is_reserved = version >= StoredVersion::V3
@@ -257,6 +258,7 @@ impl CatalogState {
                 predecessor: self.find_predecessor(version, &new.name, creation),
                 is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
                 savepoint_since: None,
+                naming: None,
             });
         }
         Ok(change)

@@ -164,7 +164,7 @@ impl CatalogLeader {
             {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
-            CatalogRequest::Mutate { token, mutation } => {
+            CatalogRequest::Mutate { token, mutation, name_versions } => {
                 if let Err(error) = self.check_memory(&state.view, &mutation) {
                     return context.reply(caller, Err(error));
                 }
@@ -184,7 +184,7 @@ impl CatalogLeader {
                 self.propose(
                     context,
                     Some(proposer),
-                    Action::Mutate { token, principal, mutation },
+                    Action::Mutate { token, principal, mutation, name_versions },
                 );
             }
             CatalogRequest::GetClusterStatus => self.status_callers.push(caller),
@@ -202,6 +202,9 @@ impl CatalogLeader {
         if self.reports.is_recovering(view) && uses_collections(request) {
             let partitions = self.reports.list_unreported(view);
             return Some(format!("the recovered catalog waits for partitions {partitions:?}"));
+        }
+        if view.uses_changing_name(request) {
+            return Some("a partition has not applied the rename of a collection".into());
         }
         let CatalogRequest::Mutate {
             mutation:
@@ -241,7 +244,7 @@ impl CatalogLeader {
             let collections = std::mem::take(&mut partition.collections);
             self.reports.record_report(state, partition.replicas.group, collections);
         }
-        if self.reports.has_ended_moves() {
+        if self.reports.has_ended_moves() || self.reports.has_ended_renames(&state.view) {
             self.maintain_at = now.monotonic;
         }
         if let Some(read_token) = report.read_token {
@@ -596,7 +599,10 @@ fn count_collections(mutation: &CatalogMutation) -> usize {
         | CatalogMutation::CreateSavepoint { collections, .. }
         | CatalogMutation::AdvanceSavepoint { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
-        CatalogMutation::DropSavepoint { .. } | CatalogMutation::DropTenant(_) => 1,
+        CatalogMutation::DropTenant(_)
+        | CatalogMutation::DropSavepoint { .. }
+        | CatalogMutation::RenameCollection { .. }
+        | CatalogMutation::SwapCollections(_) => 1,
         // A publication is larger than a batch, and must not take the whole capacity.
         CatalogMutation::PublishCollections(collections)
         | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
@@ -641,7 +647,13 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
     };
     let check_name = |name: &String| split_collection_name(name).map(drop);
     match request {
+        CatalogRequest::Mutate { mutation, name_versions, .. }
+            if name_versions.len() > mutation.get_collection_ids().len() =>
+        {
+            Err(Error::invalid("name_versions has more entries than the mutation has collections"))
+        }
         CatalogRequest::Mutate { mutation, .. } => match mutation {
+            CatalogMutation::RenameCollection { name, .. } => check_name(name),
             CatalogMutation::CreateCollections { collections, .. }
             | CatalogMutation::CreateHiddenCollections(collections)
             | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
@@ -650,6 +662,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             }
             CatalogMutation::DropCollections(collections)
             | CatalogMutation::PublishCollections(collections)
+            | CatalogMutation::SwapCollections(collections)
             | CatalogMutation::CancelMoves(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::MoveCollections { collections, .. } => {

@@ -16,6 +16,7 @@ mod placement;
 mod recovery;
 #[cfg(test)]
 mod recovery_tests;
+mod renames;
 mod reports;
 mod restores;
 mod savepoints;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jovial_proto::control::{
-    CollectionEntry, EventKind, HashedInterval, Predecessor, split_collection_name,
+    CollectionEntry, EventKind, HashedInterval, Naming, Predecessor, split_collection_name,
 };
 use jovial_types::{CollectionId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,7 @@ impl From<&CollectionEntry> for CollectionCopy {
             is_hidden: entry.is_hidden,
             move_count: entry.move_count,
             state: CopyState::Served,
+            naming: entry.naming.clone(),
         }
     }
 }
@@ -147,7 +148,10 @@ impl CatalogState {
             let ((partition, copy), kept) = copies.split_last().expect("a chunk is not empty");
             // Entries that a stale leader never committed may have given the id to another collection.
             let listed = self.view.get_collection(copy.id).filter(|entry| {
-                entry.kind == copy.kind && (copy.name.is_empty() || entry.name == copy.name)
+                let may_be_renamed = (entry.naming.is_some() || copy.naming.is_some())
+                    && entry.name.split('/').next() == copy.name.split('/').next();
+                entry.kind == copy.kind
+                    && (copy.name.is_empty() || entry.name == copy.name || may_be_renamed)
             });
             let mut entry = listed.cloned().unwrap_or_else(|| {
                 let (tenant, name): (_, Arc<str>) = match split_collection_name(&copy.name) {
@@ -173,8 +177,12 @@ impl CatalogState {
                     },
                     is_hidden: true,
                     savepoint_since: None,
+                    naming: None,
                 }
             });
+            if Naming::get_version(&copy.naming) > entry.get_name_version() {
+                (entry.name, entry.naming) = (copy.name.clone(), copy.naming.clone());
+            }
             // A later arrival tells the partition that its copy is outdated, so it is never lowered.
             let known_arrival = entry.arrival.filter(|_| version >= StoredVersion::V3);
             let kept = kept.last().filter(|(_, copy)| Some(copy.move_count) >= known_arrival);
@@ -210,6 +218,7 @@ impl CatalogState {
     }
 
     /// Leaves each name to its newest collection, whose creation proves that the others were dropped.
+    /// That does not follow if one of them has been renamed, so the others then get another name.
     fn drop_superseded(&self, entries: &mut BTreeMap<CollectionId, CollectionEntry>) {
         let live = entries.values().filter(|entry| !entry.is_dropped);
         let mut ids_by_name = BTreeMap::<_, Vec<_>>::new();
@@ -221,9 +230,14 @@ impl CatalogState {
                 entries.insert(listed.id, listed.clone());
                 ids.push(listed.id);
             }
-            ids.sort_unstable();
+            ids.sort_by_key(|id| (entries[id].get_pending_name().is_none(), *id));
+            let has_rename = ids.iter().any(|id| entries[id].naming.is_some());
             for id in &ids[..ids.len() - 1] {
-                entries.get_mut(id).expect("each id has an entry").is_dropped = true;
+                let entry = entries.get_mut(id).expect("each id has an entry");
+                match has_rename {
+                    true => self.displace_entry(entry),
+                    false => entry.is_dropped = true,
+                }
             }
         }
     }

@@ -34,6 +34,7 @@ fn build_placement() -> Placement {
         predecessor: Predecessor::None,
         is_hidden: false,
         savepoint_since: None,
+        naming: None,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::CollectionEntry;
@@ -9,6 +10,7 @@ use jovial_types::{CollectionId, GroupId};
 
 use super::health::ClusterHealth;
 use super::recovery::Reconciliation;
+use super::renames::AppliedRenames;
 use super::state::{Action, Maintenance};
 use super::{CatalogState, CatalogView};
 use crate::Monotonic;
@@ -29,6 +31,7 @@ pub(super) struct CollectionReports {
     lost: BTreeSet<(CollectionId, GroupId)>,
     replicated: BTreeSet<(CollectionId, u32)>,
     imported: BTreeSet<(CollectionId, u32)>,
+    renamed: AppliedRenames,
     failed_moves: BTreeMap<CollectionId, (u32, String)>,
     /// Each partition's latest report that has `copies`.
     recovery_reports: BTreeMap<GroupId, CollectionReport>,
@@ -59,6 +62,10 @@ impl CollectionReports {
             return;
         }
         self.dropped.insert(group, report.dropped);
+        self.renamed.extend(report.renamed.into_iter().filter(|(id, (version, _))| {
+            let entry = view.get_collection(*id);
+            entry.is_some_and(|it| (it.partition, it.get_name_version()) == (group, *version))
+        }));
         for entry in report.removed.iter().filter_map(|id| view.get_collection(*id)) {
             // A partition that a collection has left cannot speak for it.
             if entry.is_dropped && (entry.partition == group || entry.moving_to == Some(group)) {
@@ -86,6 +93,20 @@ impl CollectionReports {
     /// Returns whether a frozen collection waits for the catalog.
     pub fn has_ended_moves(&self) -> bool {
         !self.imported.is_empty() || !self.failed_moves.is_empty()
+    }
+
+    /// Returns whether a rename waits only for the catalog.
+    pub fn has_ended_renames(&self, view: &CatalogView) -> bool {
+        !self.select_ended_renames(view).is_empty()
+    }
+
+    fn select_ended_renames(&self, view: &CatalogView) -> AppliedRenames {
+        // Once a name resolves to its new collection, a dropped one of that name must accept no write.
+        let is_free =
+            |name: &Arc<str>| view.iter_dropped(name.clone()).all(|it| self.is_drop_applied(it));
+        let ended = view.iter_ended_renames(&self.renamed).map(|(entry, _)| entry);
+        let ready = ended.filter(|entry| entry.get_pending_name().is_some_and(is_free));
+        ready.map(|entry| (entry.id, self.renamed[&entry.id])).collect()
     }
 
     /// Returns whether the catalog has lost entries, and has yet to learn them from the partitions.
@@ -149,7 +170,11 @@ impl CollectionReports {
         let kept = Vec::from_iter(kept.iter().filter_map(|entry| Some((entry.id, entry.arrival?))));
         let lost = Vec::from_iter(lost.iter().map(|entry| entry.id));
         let (moves, replicated) = (take(&mut self.failed_moves), take(&mut self.replicated));
+        let renamed = self.select_ended_renames(view);
+        let is_pending = |id| view.get_collection(id).and_then(CollectionEntry::get_pending_name);
+        self.renamed.retain(|id, _| is_pending(*id).is_some());
         let actions = [
+            (!renamed.is_empty()).then_some(Action::FinishRenames(renamed)),
             (!moves.is_empty()).then_some(Action::AbandonMoves(moves)),
             (!kept.is_empty()).then_some(Action::ReturnToFormerOwners(kept)),
             (!lost.is_empty()).then_some(Action::DropLost(lost)),

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::collections::Creation;
 use super::recovery::Reconciliation;
+use super::renames::AppliedRenames;
 use super::restores::Restores;
 use super::savepoints::Savepoints;
 use super::tombstones::Tombstones;
@@ -53,6 +54,7 @@ pub(super) enum Action {
         token: IdempotencyToken,
         principal: Arc<str>,
         mutation: CatalogMutation,
+        name_versions: BTreeMap<CollectionId, u64>,
     },
     Maintain(Maintenance),
     /// Like `Recover`, after a node has shown this version, which the catalog lacks.
@@ -87,6 +89,7 @@ pub(super) enum Action {
     },
     /// These nodes have reported the latest erasure, or have left the cluster.
     ClearUnerasedNodes(Vec<NodeId>),
+    FinishRenames(AppliedRenames),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -239,6 +242,10 @@ impl CatalogState {
                 let change = self.clear_unerased_nodes(&nodes);
                 self.commit_change(timestamp, None, change);
             }
+            Action::FinishRenames(applied) => {
+                let change = self.finish_renames(&applied);
+                self.commit_change(timestamp, None, change);
+            }
             Action::RecoverWithTopology(topology) => {
                 self.recover_after_loss(version, timestamp, topology.version);
                 let message = "took the nodes and the groups from a node's topology".to_owned();
@@ -281,10 +288,13 @@ impl CatalogState {
                 }
                 self.commit_change(timestamp, None, change);
             }
-            Action::Mutate { token, principal, mutation } => {
+            Action::Mutate { token, principal, mutation, name_versions } => {
                 if !self.outcomes.contains_key(&token) {
                     self.check_token(token)?;
-                    let outcome = self.apply_mutation(version, timestamp, &principal, &mutation);
+                    let outcome =
+                        self.check_name_versions(&mutation, &name_versions).and_then(|()| {
+                            self.apply_mutation(version, timestamp, &principal, &mutation)
+                        });
                     self.record_outcome(token, outcome);
                     self.outcome_count += u64::from(version > StoredVersion::V1);
                 }
@@ -417,6 +427,10 @@ impl CatalogState {
             CatalogMutation::MoveCollections { collections, partition } => {
                 self.plan_move(collections, *partition)
             }
+            CatalogMutation::RenameCollection { collection, name } => {
+                self.plan_rename(*collection, name)
+            }
+            CatalogMutation::SwapCollections(collections) => self.plan_swap(collections),
             CatalogMutation::CancelMoves(collections) => self.plan_cancellation(collections),
             CatalogMutation::SetQuota { tenant, quota } => self.plan_quota(tenant, *quota),
             CatalogMutation::UpdateQuota { tenant, storage_bytes, write_bytes_per_sec } => {
@@ -500,6 +514,8 @@ impl CatalogState {
                 let dropped = tenant.flat_map(|it| self.view.iter_tenant_dropped(Some(&it.name)));
                 self.describe_entries([], list_partitions(dropped))
             }
+            CatalogMutation::RenameCollection { .. } | CatalogMutation::SwapCollections(_) => self
+                .describe_entries(mutation.get_collection_ids().iter().map(get_entry), Vec::new()),
             CatalogMutation::RegisterNode(node) => self.describe_registration(node)?,
             CatalogMutation::Restore { .. }
             | CatalogMutation::SetQuota { .. }

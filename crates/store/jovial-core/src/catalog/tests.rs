@@ -62,7 +62,12 @@ impl TestCatalog {
     }
 
     fn resend(&mut self, token: u128, mutation: CatalogMutation) -> Result<ControlResponse> {
-        self.apply(Action::Mutate { token, principal: "operator".into(), mutation })
+        self.apply(Action::Mutate {
+            token,
+            principal: "operator".into(),
+            mutation,
+            name_versions: Default::default(),
+        })
     }
 
     pub fn create(&mut self, names: &[impl AsRef<str>]) -> Result<Vec<CollectionEntry>> {
@@ -703,7 +708,12 @@ fn mark_successors_across_upgrade() -> [bool; 2] {
     let mutation = create_mutation(&["t/legacy"], false);
     for action in [
         Action::Initialize(Bootstrap { nodes, ..Bootstrap::default() }),
-        Action::Mutate { token: 1, principal: "operator".into(), mutation },
+        Action::Mutate {
+            token: 1,
+            principal: "operator".into(),
+            mutation,
+            name_versions: Default::default(),
+        },
     ] {
         let command = Command { timestamp: Timestamp(1), action };
         state.apply_command(StoredVersion::V2, command).unwrap();
@@ -712,7 +722,12 @@ fn mark_successors_across_upgrade() -> [bool; 2] {
     let mut token = 1;
     let mut replay = |mutation| {
         token += 1;
-        let action = Action::Mutate { token, principal: "operator".into(), mutation };
+        let action = Action::Mutate {
+            token,
+            principal: "operator".into(),
+            mutation,
+            name_versions: Default::default(),
+        };
         state
             .apply_command(StoredVersion::V3, Command { timestamp: Timestamp(1), action })
             .unwrap();

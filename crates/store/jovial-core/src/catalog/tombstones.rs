@@ -25,9 +25,14 @@ impl Tombstones {
     }
 
     pub fn insert(&mut self, name: &str) {
+        self.insert_former_name(name);
+        self.insertion_count += 1;
+    }
+
+    /// Like `insert`, for the name of a collection that still has an entry.
+    pub fn insert_former_name(&mut self, name: &str) {
         let (index, mask) = hash_name(name);
         *self.words.entry(index).or_default() |= mask;
-        self.insertion_count += 1;
     }
 
     pub fn may_contain(&self, name: &str) -> bool {

@@ -80,9 +80,12 @@ impl From<Command> for state::Command {
         let action = match action {
             Action::Initialize(bootstrap) => state::Action::Initialize(bootstrap),
             Action::Recover => state::Action::Recover,
-            Action::Mutate { token, principal, mutation } => {
-                state::Action::Mutate { token, principal, mutation: mutation.into() }
-            }
+            Action::Mutate { token, principal, mutation } => state::Action::Mutate {
+                token,
+                principal,
+                mutation: mutation.into(),
+                name_versions: Default::default(),
+            },
             Action::Maintain(maintenance) => state::Action::Maintain(maintenance),
         };
         Self { timestamp, action }
@@ -132,6 +135,7 @@ impl From<CollectionEntry> for current::CollectionEntry {
             predecessor: current::Predecessor::Recent,
             is_hidden: false,
             savepoint_since: None,
+            naming: None,
         }
     }
 }

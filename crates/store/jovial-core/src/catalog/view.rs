@@ -79,6 +79,8 @@ pub struct CatalogView {
     moving_collections: BTreeSet<CollectionId>,
     /// The collections that have a `former_owner`.
     kept_copies: BTreeSet<CollectionId>,
+    /// The collections that have a pending name, with that name.
+    renaming: BTreeSet<(Arc<str>, CollectionId)>,
 }
 
 fn iter_partitions(entry: &CollectionEntry) -> impl Iterator<Item = GroupId> {
@@ -242,6 +244,18 @@ impl CatalogView {
         self.kept_copies.iter().map(|collection| &self.collections[collection])
     }
 
+    /// Iterates over the collections that have a pending name.
+    pub fn iter_renaming(&self) -> impl Iterator<Item = &CollectionEntry> {
+        self.renaming.iter().map(|(_, collection)| &self.collections[collection])
+    }
+
+    /// Returns the collection whose pending name is `name`.
+    pub(super) fn find_renaming(&self, name: &str) -> Option<&CollectionEntry> {
+        self.renaming.first()?;
+        let (found, id) = self.renaming.range((Arc::from(name), CollectionId(0))..).next()?;
+        self.collections.get(id).filter(|_| **found == *name)
+    }
+
     pub fn create_snapshot(&self) -> CatalogDelta {
         CatalogDelta {
             base_version: 0,
@@ -359,6 +373,7 @@ impl CatalogView {
         size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
         self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
         self.kept_copies.extend(entry.former_owner.map(|_| entry.id));
+        self.renaming.extend(entry.get_pending_name().map(|name| (name.clone(), entry.id)));
     }
 
     fn insert_collection(&mut self, entry: CollectionEntry) {
@@ -374,6 +389,9 @@ impl CatalogView {
         let Some(entry) = self.collections.remove(&collection) else { return };
         self.moving_collections.remove(&collection);
         self.kept_copies.remove(&collection);
+        if let Some(name) = entry.get_pending_name() {
+            self.renaming.remove(&(name.clone(), collection));
+        }
         if entry.is_dropped {
             self.dropped_ids.remove(&(entry.name.clone(), collection));
         } else {

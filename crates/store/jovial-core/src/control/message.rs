@@ -147,6 +147,9 @@ pub struct CollectionReport {
     pub freeze_times: BTreeMap<CollectionId, Timestamp>,
     /// The end of the history that the partition's latest forced recovery may have lost.
     pub lost_until: Option<Timestamp>,
+    /// For each pending rename that the partition has applied: the name version, and a timestamp below
+    /// the published one that is at or above every use of the former name.
+    pub renamed: BTreeMap<CollectionId, (u64, Timestamp)>,
 }
 
 /// A partition's complete copy of a collection. The catalog's log stores it.
@@ -161,6 +164,7 @@ pub struct CollectionCopy {
     pub is_hidden: bool,
     pub move_count: u32,
     pub state: CopyState,
+    pub naming: Option<Arc<jovial_proto::control::Naming>>,
 }
 
 /// Among the copies with one `move_count`, the highest state has the most recent contents.

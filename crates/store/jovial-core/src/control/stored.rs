@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use jovial_types::ClusterVersion;
-use jovial_types::schema::FormatHistory;
+use jovial_types::schema::{FieldRule, FormatHistory};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,7 +28,10 @@ pub(crate) static CATALOG_FORMAT: FormatHistory = FormatHistory::new(
         (4, include_str!("../../schemas/catalog/4.toml")),
         (5, include_str!("../../schemas/catalog/5.toml")),
     ],
-    &[],
+    &[
+        // No collection is renamed under stored version 4.
+        ("Action.Mutate.name_versions", FieldRule::Discardable),
+    ],
 );
 
 /// A padded varint, which postcard never writes. Every value of version 1 starts with a varint.

@@ -131,6 +131,8 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
         [(CollectionId::UNASSIGNED, _), versions @ ..] | versions => versions.len(),
     });
     check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
+    let name_count = sum_over_parts(|part| part.name_versions.len());
+    check_limit("name_version_count", name_count, MAX_BATCH_WRITES + MAX_COMMIT_COLLECTIONS)?;
     let precondition_count = sum_over_parts(|part| part.preconditions.len());
     check_limit("precondition_count", precondition_count, MAX_COMMIT_PRECONDITIONS)?;
     for part in parts {

@@ -311,6 +311,7 @@ fn authorize_catalog(
         CatalogRequest::Mutate {
             mutation:
                 CatalogMutation::DropCollections(collections)
+                | CatalogMutation::SwapCollections(collections)
                 | CatalogMutation::SetRetention { collections, .. },
             ..
         } => collections
@@ -322,6 +323,14 @@ fn authorize_catalog(
         } => collections
             .iter()
             .try_for_each(|id| authorize_collection(principal, Access::Publish, *id, tenants)),
+        // The catalog accepts only a name of the collection's tenant.
+        CatalogRequest::Mutate {
+            mutation: CatalogMutation::RenameCollection { collection, name },
+            ..
+        } => {
+            authorize_name(principal, Access::Alter, name, CollectionKind::Table)?;
+            authorize_collection(principal, Access::Alter, *collection, tenants)
+        }
         CatalogRequest::ListHiddenCollections { .. } => {
             require(can_read_all(role), principal, || "list other tenants' collections".into())
         }
@@ -426,6 +435,7 @@ mod tests {
             former_owner: None,
             savepoint_since: None,
             predecessor: Default::default(),
+            naming: None,
         };
         let mut tenants = TenantIndex::default();
         tenants.apply_delta(&CatalogDelta {

@@ -50,6 +50,7 @@ pub use self::grants::Grant;
 pub(crate) use self::leader_admission::LeaderAdmission;
 use self::masking::CollectionMask;
 pub(crate) use self::queue::{GatewayQueue, Ticket};
+pub(crate) use self::quotas::RECORD_TABLE_SUFFIXES;
 pub use self::quotas::TenantBytes;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;

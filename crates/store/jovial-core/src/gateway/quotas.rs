@@ -26,7 +26,7 @@ const WRITE_OVERHEAD_BYTES: u64 = 32;
 const ROW_OVERHEAD_FACTOR: u64 = 2;
 /// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
 /// may have to write.
-const RECORD_TABLE_SUFFIXES: [&str; 2] = [KEY_TABLE_SUFFIX, "/_imports"];
+pub(crate) const RECORD_TABLE_SUFFIXES: [&str; 2] = [KEY_TABLE_SUFFIX, "/_imports"];
 
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use jovial_proto::control::Naming;
 use jovial_types::{
     CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
 };
@@ -78,6 +79,8 @@ pub struct Collection {
     pub opener: Option<LeaseId>,
     /// See `CollectionDescription::revision_history`.
     pub revision_history: Vec<(Timestamp, u64)>,
+    /// From the catalog.
+    pub naming: Option<Arc<Naming>>,
 }
 
 /// A move of a collection to `destination`.
@@ -124,6 +127,7 @@ impl Collection {
             revision: 0,
             opener: None,
             revision_history: Vec::new(),
+            naming: None,
         }
     }
 

@@ -19,6 +19,7 @@ mod losses;
 mod metadata_history;
 mod moves;
 mod mutations;
+mod names;
 mod placement;
 mod prefetch;
 mod range_set;
@@ -379,6 +380,7 @@ impl Partition {
                 upper: self.get_upper(*collection, state),
                 retention: state.retention,
                 is_dropped: state.is_dropped(),
+                name_version: state.get_name_version(),
                 metadata_version: metadata.version,
                 metadata: metadata.metadata,
                 writer: state.writer,

@@ -148,7 +148,8 @@ impl Partition {
                     (0..advances.len() as u32).filter(is_refused).collect(),
                 ));
             }
-            Mutation::SetMetadata { collection, expected_version, metadata } => {
+            Mutation::SetMetadata { collection, expected_version, metadata, name_version } => {
+                self.get_live(*collection)?.check_name_version(*collection, *name_version)?;
                 self.check_metadata_version(*collection, *expected_version)?;
                 let replaced = self.collections[collection].get_metadata_version();
                 if rules >= Rules::Version2 {
@@ -221,6 +222,10 @@ impl Partition {
         for (source, expected_generation) in sources {
             let state = self.get_writable(*source, CollectionKind::Source)?;
             self.check_condition_target(*source)?;
+            // A rename raises the generation, so an expected one stands for the name version.
+            if expected_generation.is_none() {
+                state.check_name_version(*source, 0)?;
+            }
             // A late send of an attempt that its owner gave up must not fence the owner's next handle.
             let opener = state.opener.or(state.writer.map(|(_, it)| it));
             if opener == Some(lease) && sequence < state.writer_sequence {

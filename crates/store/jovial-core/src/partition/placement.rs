@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::Predecessor;
+use jovial_proto::control::{Naming, Predecessor};
 use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,7 @@ pub struct Placement {
     pub predecessor: Predecessor,
     pub is_hidden: bool,
     pub savepoint_since: Option<Timestamp>,
+    pub naming: Option<Arc<Naming>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +75,7 @@ impl Partition {
                 is_hidden: state.is_hidden(),
                 move_count,
                 state: copy_state,
+                naming: state.naming.clone(),
             }
         };
         self.collections.iter().map(describe).collect()
@@ -120,6 +122,7 @@ impl Partition {
             && self.collections.get(&collection).is_some_and(|state| {
                 (state.export, state.is_dropped(), state.is_hidden())
                     == (None, false, placement.is_hidden)
+                    && state.naming == placement.naming
                     && (&state.name, state.retention, state.move_count, state.savepoint_since)
                         == (name, retention, move_count, savepoint_since)
             })
@@ -198,6 +201,7 @@ impl Partition {
         self.index.add_collection(collection, state);
         if placement.role.is_owner() {
             (state.name, state.move_count) = (placement.name.clone(), placement.move_count);
+            self.apply_naming(collection, placement, effects);
         }
         if !placement.is_dropped {
             return;
@@ -295,6 +299,7 @@ mod tests {
                 predecessor,
                 is_hidden,
                 savepoint_since: None,
+                naming: None,
             };
             Command::ApplyCatalog {
                 version: 1,

@@ -114,14 +114,19 @@ impl Partition {
         if let Some(batch) = &part.batch {
             self.check_batch_order(transaction, batch, stamp)?;
         }
+        let get_name_version = |id| part.name_versions.get(&id).copied().unwrap_or(0);
         for table in iter_written(part).chain(part.preconditions.iter().map(|read| read.collection))
         {
-            self.get_writable(table, CollectionKind::Table)?;
+            let state = self.get_writable(table, CollectionKind::Table)?;
+            state.check_name_version(table, get_name_version(table))?;
         }
         for (table, staged) in &part.staged_writes {
             self.stages.check_complete(transaction.id().lease, *table, *staged)?;
         }
         for (collection, expected_version) in &part.metadata_versions {
+            if let Some(state) = self.collections.get(collection).filter(|it| !it.is_dropped()) {
+                state.check_name_version(*collection, get_name_version(*collection))?;
+            }
             self.check_epoch(part, *collection, *expected_version)?;
             self.check_metadata_version(*collection, *expected_version)?;
         }

@@ -233,6 +233,7 @@ mod tests {
             collection: TABLE,
             expected_version: 0,
             metadata: "new".into(),
+            name_version: 0,
         };
         let command = Command::Mutate(Attempt { sequence: 2, ..guard.attempt }, mutation);
         writers.record_result(START, &command, &Applied::Blocked);

@@ -95,6 +95,7 @@ fn use_engine(mut node: TestEngine) {
             range,
             shard: None,
             history_version: None,
+            name_version: 0,
         });
         for query in [query_table(TABLE), query] {
             let updates = Query { updates_after: Some(Timestamp(7)), ..query.clone() };

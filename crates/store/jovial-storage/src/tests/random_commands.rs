@@ -132,6 +132,7 @@ impl Simulation {
                 range,
                 shard,
                 history_version: None,
+                name_version: 0,
             });
         }
         let sinces = query.targets.iter().map(|target| self.model.get_since(target.collection).0);

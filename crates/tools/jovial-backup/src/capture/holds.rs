@@ -66,8 +66,9 @@ impl CaptureHolds {
     /// the collection's retention keeps it anyway.
     pub async fn add_listed_collections(&self, oldest: Option<Timestamp>) -> Result<()> {
         let client = self.lease.client();
-        let mut collections = client.list_collections(None).await?;
-        collections.retain(|collection| self.is_selected(collection.name()));
+        let listed = client.list_collections(None).await?;
+        let selected = listed.iter().filter(|collection| self.is_selected(collection.name()));
+        let collections = Vec::from_iter(selected.map(Collection::follow_renames));
         let mut sinces = vec![Timestamp::MIN; collections.len()];
         if let Some(oldest) = oldest {
             let descriptions = client.describe_collections(&collections).await?.into_iter();
@@ -86,7 +87,7 @@ impl CaptureHolds {
         loop {
             let created = watch.next_change().await?.created;
             let selected = created.into_iter().filter(|it| self.is_selected(it.name()));
-            let sinces = Vec::from_iter(selected.map(|collection| (collection, Timestamp::MIN)));
+            let sinces = Vec::from_iter(selected.map(|it| (it.follow_renames(), Timestamp::MIN)));
             retry_transient("hold new collections", || self.add_holds(sinces.clone())).await?;
         }
     }

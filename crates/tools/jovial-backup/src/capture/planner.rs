@@ -21,6 +21,7 @@ use super::scan::{CopyTask, Plan};
 use super::state::{CollectionState, Metadata, State, Uncovered, Versions};
 use crate::cut::is_backed_up;
 use crate::idempotency::has_idempotency_name;
+use crate::names::LaterNames;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The most earlier versions of one collection's metadata that one segment fetches.
@@ -145,10 +146,18 @@ impl Planner<'_> {
             if !self.holds.is_selected(&entry.name) {
                 if is_backed_up(&entry.name) {
                     self.state.foreign_collections.insert(entry.id, !entry.is_dropped);
+                    let name = entry.naming.as_ref().map(|_| (entry.id, entry.name.clone()));
+                    self.state.foreign_names.extend(name);
                 }
             } else {
                 let create_state = || Arc::new(CollectionState::new(entry));
                 self.state.collections.entry(entry.id).or_insert_with(create_state);
+                if entry.naming.is_some() {
+                    let (start, names) =
+                        (self.state.start, &mut self.get_mut(entry.id).later_names);
+                    names.add_entry(entry);
+                    names.forget_through(start);
+                }
             }
         }
     }
@@ -406,6 +415,7 @@ impl CollectionState {
             created_at: Timestamp::MIN,
             dropped_at: None,
             name: entry.name.clone(),
+            later_names: LaterNames::default(),
             metadata: Versions::default(),
             has_rows: false,
             history_version: 0,

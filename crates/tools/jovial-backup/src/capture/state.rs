@@ -11,6 +11,8 @@ use jovial_client::{CollectionId, CollectionKind, Quota, Settings, TableOrigin, 
 use jovial_reconciler::SYSTEM_TENANT;
 use serde::{Deserialize, Serialize};
 
+use crate::names::LaterNames;
+
 /// The store at every timestamp of one segment, without its rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -37,6 +39,9 @@ pub(crate) struct State {
     pub source_uppers: BTreeMap<CollectionId, Timestamp>,
     /// Whether each collection of another tenant than `tenant` still exists, since a view may read it.
     pub foreign_collections: BTreeMap<CollectionId, bool>,
+    /// The latest name of each of those that has been renamed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub foreign_names: BTreeMap<CollectionId, Arc<str>>,
 }
 
 /// The timestamps `start..end`, which cannot be restored.
@@ -61,7 +66,10 @@ impl Uncovered {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CollectionState {
+    /// The first that the capture saw.
     pub name: Arc<str>,
+    #[serde(default, skip_serializing_if = "LaterNames::is_empty")]
+    pub later_names: LaterNames,
     pub kind: CollectionKind,
     pub retention: Duration,
     pub created_at: Timestamp,
@@ -84,6 +92,10 @@ pub(crate) struct CollectionState {
 impl CollectionState {
     pub fn get_tenant(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
+    }
+
+    pub fn get_name_at(&self, timestamp: Timestamp) -> &Arc<str> {
+        self.later_names.find_name(timestamp).unwrap_or(&self.name)
     }
 
     pub fn exists_at(&self, timestamp: Timestamp) -> bool {
@@ -150,6 +162,7 @@ impl State {
         self.collections.retain(|_, it| it.dropped_at.is_none_or(|time| time >= start));
         self.source_uppers.retain(|id, _| self.collections.contains_key(id));
         self.foreign_collections.retain(|_, exists| *exists);
+        self.foreign_names.retain(|id, _| self.foreign_collections.contains_key(id));
         self.uncovered.retain(|interval| interval.end > start);
     }
 
@@ -158,6 +171,7 @@ impl State {
         let mut change = self.clone();
         change.collections.retain(|id, it| previous.collections.get(id) != Some(it));
         change.source_uppers.retain(|id, it| previous.source_uppers.get(id) != Some(it));
+        change.foreign_names.retain(|id, it| previous.foreign_names.get(id) != Some(it));
         change.quotas.take_if(|_| self.quotas == previous.quotas);
         change
             .foreign_collections
@@ -179,6 +193,8 @@ impl State {
         self.quotas = self.quotas.take().or(previous.quotas);
         previous.foreign_collections.extend(std::mem::take(&mut self.foreign_collections));
         self.foreign_collections = previous.foreign_collections;
+        previous.foreign_names.extend(std::mem::take(&mut self.foreign_names));
+        self.foreign_names = previous.foreign_names;
         previous.collections.extend(std::mem::take(&mut self.collections));
         previous.source_uppers.extend(std::mem::take(&mut self.source_uppers));
         (self.collections, self.source_uppers) = (previous.collections, previous.source_uppers);

@@ -1,6 +1,6 @@
 //! Builds the records and the rows of an ordinary backup from the chunks of a continuous one.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use jovial_client::{CollectionId, CollectionKind, Row, RowsBuilder, Timestamp};
@@ -35,8 +35,8 @@ impl Scope<'_> {
         }
     }
 
-    fn needs_collection(&self, collection: &CollectionState) -> bool {
-        let name = &*collection.name;
+    fn needs_collection(&self, collection: &CollectionState, timestamp: Timestamp) -> bool {
+        let name = &**collection.get_name_at(timestamp);
         let is_own = self.get_tenant().is_none_or(|tenant| tenant == collection.get_tenant());
         let is_other =
             matches!(self, Self::Collection(own) if *own != name && !has_progress_name(name));
@@ -67,7 +67,7 @@ fn create_record(
     let collection = &state.collections[&id];
     let metadata = collection.metadata.get_at(timestamp);
     let (name, metadata) =
-        (collection.name.to_string(), (metadata.version, metadata.value.clone()));
+        (collection.get_name_at(timestamp).to_string(), (metadata.version, metadata.value.clone()));
     let mut record =
         CollectionRecord::new(name, collection.kind, collection.retention, metadata, timestamp);
     record.origin = collection.origin;
@@ -90,9 +90,11 @@ impl<'a> Selection<'a> {
         let selected = state
             .collections
             .iter()
-            .filter(|(_, it)| it.exists_at(timestamp) && scope.needs_collection(it));
+            .filter(|(_, it)| it.exists_at(timestamp) && scope.needs_collection(it, timestamp));
         // If a drop and a create of one name overlap on two partitions, the higher id supersedes.
-        let ids = BTreeMap::from_iter(selected.map(|(id, collection)| (&collection.name, *id)));
+        let ids = BTreeMap::from_iter(
+            selected.map(|(id, collection)| (collection.get_name_at(timestamp), *id)),
+        );
         let records = Vec::from_iter(
             ids.values().map(|id| create_record(state, *id, get_source_since(*id), timestamp)),
         );
@@ -186,7 +188,9 @@ impl<'a> Selection<'a> {
         let Self { state, timestamp, records, indexes, mut progress, definitions } = self;
         let existing = state.collections.iter().filter(|(_, it)| it.exists_at(timestamp));
         let foreign = state.foreign_collections.iter().filter(|(_, exists)| **exists);
-        let present = HashSet::from_iter(existing.map(|it| *it.0).chain(foreign.map(|it| *it.0)));
+        let existing = existing.map(|(id, it)| (*id, Some(it.get_name_at(timestamp).clone())));
+        let foreign = foreign.map(|(id, _)| (*id, state.foreign_names.get(id).cloned()));
+        let present = BTreeMap::from_iter(existing.chain(foreign));
         let mut views = decode_definitions(definitions.finish().iter(), |view| {
             let output = state.collections.get(&view.output.id);
             output.is_some_and(|it| *it.revisions.get_at(timestamp) == view.revision)

@@ -56,7 +56,12 @@ impl Cluster {
             panic!("{response:?}")
         };
         let token = create_catalog_token(outcome_count, self.now.as_micros() as u64);
-        self.call(ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation })).unwrap()
+        self.call(ControlRequest::Catalog(CatalogRequest::Mutate {
+            token,
+            mutation,
+            name_versions: Default::default(),
+        }))
+        .unwrap()
     }
 
     fn create_table(&mut self, name: &str) {
@@ -556,6 +561,7 @@ fn build_create_request(count: usize) -> ControlRequest {
     ControlRequest::Catalog(CatalogRequest::Mutate {
         token: create_catalog_token(u64::MAX, count as u64),
         mutation: CatalogMutation::CreateCollections { collections, allow_existing: false },
+        name_versions: Default::default(),
     })
 }
 

@@ -40,6 +40,7 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
         predecessor: entry.predecessor,
         is_hidden: entry.is_hidden,
         savepoint_since: entry.savepoint_since,
+        naming: entry.naming.clone(),
     })
 }
 
@@ -53,6 +54,8 @@ pub struct CatalogSync {
     waiting: Vec<(u64, DescriptionQuery)>,
     /// Each removed collection, with a closed timestamp that is above its drop.
     pub removed: BTreeMap<CollectionId, Timestamp>,
+    /// By collection and name version: the end of the former name of each pending rename, once known.
+    renames: BTreeMap<(CollectionId, u64), Option<Timestamp>>,
     /// The published timestamp at the leader's latest poll.
     pub published: Timestamp,
     /// For each finished move whose origin keeps a copy: a log index at or after its import.
@@ -177,6 +180,15 @@ impl CatalogSync {
         catalog: &CatalogView,
     ) -> CollectionReport {
         self.removed.retain(|collection, _| catalog.get_collection(*collection).is_some());
+        let known_renames = std::mem::take(&mut self.renames);
+        for entry in catalog.iter_renaming().filter(|entry| entry.partition == id) {
+            let key = (entry.id, entry.get_name_version());
+            let known_end = known_renames.get(&key).copied().flatten();
+            self.renames.insert(key, known_end.or(partition.find_former_name_end(key.0, key.1)));
+        }
+        let renamed = self.renames.iter().filter_map(|(&(collection, version), end)| {
+            Some((collection, (version, end.filter(|end| *end < self.published)?)))
+        });
         let incoming = catalog.iter_moving().filter(|entry| entry.moving_to == Some(id));
         let moves = incoming.map(|entry| (entry.id, entry.move_count));
         let in_use = BTreeSet::from_iter(partition.iter_undecided_on_dropped().map(|(_, it)| it));
@@ -197,7 +209,19 @@ impl CatalogSync {
             deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),
             freeze_times: fenced_version.map_or(BTreeMap::new(), |_| partition.list_freeze_times()),
             lost_until: partition.get_lost_until(),
+            renamed: renamed.collect(),
         }
+    }
+
+    /// Returns whether the latest report lacked a rename that a decision may complete.
+    pub fn has_undecided_rename(&self) -> bool {
+        self.renames.values().any(Option::is_none)
+    }
+
+    /// Returns the timestamp whose publication completes the renames that the latest report lacked.
+    pub fn find_unpublished_rename(&self) -> Option<Timestamp> {
+        let ends = self.renames.values().flatten().filter(|end| **end >= self.published);
+        ends.max().map(|end| end.next())
     }
 
     /// Returns `CollectionReport::replicated`. `status` is that of this leader's replica.

@@ -123,7 +123,10 @@ impl Leader {
             Effect::ReportChanged => {
                 (self.has_finished_work, self.report_timestamp) = (true, Some(partition.closed()))
             }
-            Effect::Decided => self.proposals.retry_blocked(),
+            Effect::Decided => {
+                self.has_finished_work |= self.catalog_sync.has_undecided_rename();
+                self.proposals.retry_blocked()
+            }
             Effect::Appended(_)
             | Effect::PlacementChanged(_)
             | Effect::SincesAdvanced
@@ -197,9 +200,12 @@ impl Leader {
     ) -> PartitionReport {
         self.has_finished_work = false;
         let mut collections = self.catalog_sync.build_report(self.id, partition, catalog);
+        self.report_timestamp =
+            self.report_timestamp.max(self.catalog_sync.find_unpublished_rename());
         // The catalog would let a former owner serve a table that this partition has lost.
         if partition.is_suspended(self.term) {
             (collections.removed, collections.copies) = (Vec::new(), None);
+            collections.renamed.clear();
         }
         PartitionReport { collections, ..PartitionReport::default() }
     }

@@ -811,6 +811,7 @@ mod tests {
                 arrival: None,
                 predecessor: Predecessor::None,
                 savepoint_since: None,
+                naming: None,
             };
             let (partition, proposals) = (Partition::default(), Proposals::new(Timestamp::MIN, 1));
             let mut fixture = Self { partition, proposals };
@@ -888,8 +889,12 @@ mod tests {
             write.part.writes.push((TABLE, rows));
             let (mut retry, metadata) = (write.clone(), "new".into());
             retry.attempt.sequence = 4;
-            let mutation =
-                Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata };
+            let mutation = Mutation::SetMetadata {
+                collection: TABLE,
+                expected_version: 0,
+                metadata,
+                name_version: 0,
+            };
             let writer = match writer_kind {
                 "metadata" => Command::Mutate(write.attempt, mutation),
                 "local" => Command::Transaction(Transaction { participants: Vec::new(), ..write }),

@@ -133,6 +133,7 @@ mod tests {
                     arrival: None,
                     predecessor: Predecessor::None,
                     savepoint_since: None,
+                    naming: None,
                 };
                 (id, Some(placement))
             };

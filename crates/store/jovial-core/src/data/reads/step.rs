@@ -56,6 +56,9 @@ impl<'a> Window<'a> {
         let (mut targets, mut dropped) = (Vec::with_capacity(query.targets.len()), None);
         for target in &query.targets {
             let state = partition.get_served(target.collection).map_err(Rejection::Refused)?;
+            state
+                .check_name_version(target.collection, target.name_version)
+                .map_err(Rejection::Refused)?;
             match state.kind {
                 CollectionKind::Source => {
                     let last = state.dropped_at.filter(|_| query.options.is_listen);

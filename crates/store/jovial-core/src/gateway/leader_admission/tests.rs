@@ -45,6 +45,7 @@ pub fn create_catalog_at(version: u64, quota: Quota) -> CatalogView {
         arrival: Default::default(),
         former_owner: None,
         savepoint_since: None,
+        naming: None,
     };
     let mut catalog = CatalogView::default();
     assert!(catalog.apply_delta(&CatalogDelta {

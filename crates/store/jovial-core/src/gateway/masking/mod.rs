@@ -110,6 +110,7 @@ impl<'a> CollectionMask<'a> {
         // The catalog changes all collections or none, and its error names the lowest absent id.
         if let ControlRequest::Catalog(CatalogRequest::Mutate { mutation, .. }) = request
             && let CatalogMutation::DropCollections(collections)
+            | CatalogMutation::SwapCollections(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::PublishCollections(collections) = mutation
             && collections.iter().any(|id| self.is_masked(Access::Alter, *id))

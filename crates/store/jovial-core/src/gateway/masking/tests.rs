@@ -56,6 +56,7 @@ impl Fixture {
             predecessor: entry.predecessor,
             is_hidden: entry.is_hidden,
             savepoint_since: None,
+            naming: None,
         };
         let placements = collections.iter().map(|it| (it.id, Some(build_placement(it)))).collect();
         fixture.apply_command(Command::ApplyCatalog { version: 1, placements });
@@ -150,6 +151,7 @@ fn build_entry(id: CollectionId, name: &str) -> CollectionEntry {
         former_owner: None,
         predecessor: Predecessor::None,
         savepoint_since: None,
+        naming: None,
     }
 }
 
@@ -185,7 +187,12 @@ fn refuse_writes_to_collection_whose_drop_was_lost() {
         for mutation in [
             Mutation::OpenWriters(vec![(SOURCE, None), (TABLE, None)]),
             Mutation::Append(Append { collection: SOURCE, ..Append::default() }),
-            Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata: "m".into() },
+            Mutation::SetMetadata {
+                collection: TABLE,
+                expected_version: 0,
+                metadata: "m".into(),
+                name_version: 0,
+            },
             Mutation::Stage { collection: TABLE, stage: 1, rows: build_rows() },
             Mutation::StageUpdates { collection: SOURCE, stage: 2, updates, is_derived: false },
         ] {
@@ -278,7 +285,11 @@ fn mask_catalog_mutations_of_collection_whose_drop_was_lost() {
         CatalogMutation::PublishCollections(vec![TABLE]),
         CatalogMutation::SetRetention { collections: vec![TABLE], retention: Duration::ZERO },
     ] {
-        let mut request = ControlRequest::Catalog(CatalogRequest::Mutate { token: 1, mutation });
+        let mut request = ControlRequest::Catalog(CatalogRequest::Mutate {
+            token: 1,
+            mutation,
+            name_versions: Default::default(),
+        });
         fixture.filter.check_control_request(&fixture.requester, &mut request, 0).unwrap();
         assert!(matches!(request, ControlRequest::Catalog(CatalogRequest::Mutate { mutation, .. })
             if mutation.get_collection_ids() == [TABLE, CollectionId::UNASSIGNED]));

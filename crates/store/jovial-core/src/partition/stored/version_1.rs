@@ -138,6 +138,7 @@ impl From<Placement> for current::Placement {
             predecessor,
             is_hidden,
             savepoint_since: None,
+            naming: None,
         }
     }
 }

@@ -46,7 +46,12 @@ impl Fixture {
 }
 
 fn create_metadata(expected_version: u64) -> Mutation {
-    Mutation::SetMetadata { collection: TABLE, expected_version, metadata: "schema".into() }
+    Mutation::SetMetadata {
+        collection: TABLE,
+        expected_version,
+        metadata: "schema".into(),
+        name_version: 0,
+    }
 }
 
 fn succeeded_with(outcome: Outcome) -> Applied {
@@ -247,7 +252,10 @@ fn decide_transaction_whose_table_the_catalog_has_lost() {
 fn end_descriptions_and_listings_at_their_limits() {
     let mut fixture = Fixture::new();
     let metadata = vec![0; 64 << 10].into();
-    fixture.mutate(100, Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata });
+    fixture.mutate(
+        100,
+        Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata, name_version: 0 },
+    );
     assert_eq!(fixture.partition.describe_collections(1, &[TABLE; 4096], Timestamp::MAX).len(), 16);
     for hold in 0..20 {
         let sinces = [(TABLE, Timestamp(50))].into_iter().collect();
@@ -293,6 +301,7 @@ fn renumber_metadata_that_a_forced_recovery_has_committed() {
         collection,
         expected_version: 0,
         metadata: "a".into(),
+        name_version: 0,
     };
     fixture.mutate_at(NOW, set_metadata(SOURCE));
     fixture.confirmed = Some(Timestamp(NOW));

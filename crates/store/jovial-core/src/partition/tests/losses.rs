@@ -232,8 +232,12 @@ fn refuse_conditions_and_descriptions_of_a_refused_collection_and_take_blind_wri
     let mut fixture = Fixture::new();
     fixture.complete_forced_recovery();
     let expected_version = fixture.partition.collections[&TABLE].metadata_version;
-    let set_metadata =
-        Mutation::SetMetadata { collection: TABLE, expected_version, metadata: "new".into() };
+    let set_metadata = Mutation::SetMetadata {
+        collection: TABLE,
+        expected_version,
+        metadata: "new".into(),
+        name_version: 0,
+    };
     assert_error_kind(fixture.mutate(500, set_metadata), ErrorKind::Unavailable);
     let open_writer = Mutation::OpenWriters(vec![(SOURCE, None)]);
     assert_error_kind(fixture.mutate(510, open_writer), ErrorKind::Unavailable);

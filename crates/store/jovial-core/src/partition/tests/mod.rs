@@ -146,6 +146,7 @@ fn create_placement(collection: CollectionId) -> Placement {
         predecessor: Predecessor::None,
         is_hidden: false,
         savepoint_since: None,
+        naming: None,
     }
 }
 
@@ -653,7 +654,12 @@ fn limit_the_size_of_a_stage_unless_its_source_is_derived() {
 #[test]
 fn return_no_earlier_version_or_generation_to_a_resend_after_a_forced_recovery() {
     for mutation in [
-        Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata: "a".into() },
+        Mutation::SetMetadata {
+            collection: TABLE,
+            expected_version: 0,
+            metadata: "a".into(),
+            name_version: 0,
+        },
         Mutation::OpenWriters(vec![(SOURCE, None)]),
     ] {
         let mut fixture = Fixture::new();

@@ -25,7 +25,7 @@ fn require_epoch(mut transaction: Transaction, epoch: u64) -> Transaction {
 
 fn raise_epoch(expected_version: u64) -> Mutation {
     let metadata = STREAM_METADATA_PREFIX.into();
-    Mutation::SetMetadata { collection: OTHER_TABLE, expected_version, metadata }
+    Mutation::SetMetadata { collection: OTHER_TABLE, expected_version, metadata, name_version: 0 }
 }
 
 impl Fixture {

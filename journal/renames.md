@@ -1,0 +1,39 @@
+# Renames and swaps
+
+## Problem
+
+A commit never calls the catalog: a client caches the id of each name, and a partition knows only ids. A drop is safe under that, because the old id refuses
+writes. After a swap both ids are alive, so a cached name would reach the wrong collection for good, with no error. The prototype in `experiments/` also gave
+two answers for one name and timestamp, on a source that was ahead of the present.
+
+## Decision
+
+Each read and write carries a *name version*, which the partition compares for equality. `catalog/renames.rs` has the protocol. The options below were judged by reasoning.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a cached name is refused | A version for each collection. A commit has none until a collection is renamed, so it costs one byte for each part and each read target | A watch of the catalog, which a paused client misses. Leases on names, which delay each swap and renew 15,000 names. New ids, which holds and views would not follow |
+| The refusal | `Moved`, as for a move. Every call already looks the collection up and backs off after that, so a handle by id goes on, and one by name waits for the end of the rename | `NotFound` from the partition, with a value for "any version". Views would have sent that value under cluster version 5 too |
+| What the layers above see | A drop: `NotFound`, and `is_dropped` in a description. Sessions, the command line and watches needed almost no change | A new kind of error |
+| The number of catalog entries | Two. The partitions log the change at different timestamps, and only the catalog can compute the higher | One. Between the two timestamps a name would have two answers |
+| The value of a version | The catalog's version, which skips ahead in a recovery | A counter, which a recovery can repeat for another name |
+| Earlier times under a reused name | The client refuses them unless it has the history version, which does not change | Raising the since and the history version, as `history-identifiers.md` had planned. That ends holds and savepoints, and restarts each dependent view |
+| The combined version of a resume point | Mixes in the name version, since the exclusive or of two swapped versions is unchanged | A list of versions |
+| Write handles | Fenced, except those that a view's replicas share. An append needs no new field | Following the collection, as in the prototype. A writer of `orders` would go on with the table that was swapped out |
+| The names in view definitions | Left as they were, and looked up by id for display and backups | Rewriting the rows, which cannot be atomic with the catalog |
+
+## Traps
+
+- A transaction merges its rows by id. After a swap, a session can have the stale `a` and the fresh `b` as handles of one collection, and the partition would have seen only
+  one of the two versions. Transactions, batches and the substitution of history versions now keep the older handle, or refuse the mix.
+- A recovered catalog dropped the older of two collections with one name, since a creation proves a drop. Half of a swap looks the same, so it now renames one.
+- A drop takes ids from the cache, so the catalog checks name versions too.
+
+## Tests
+
+`order_each_use_of_a_name_among_swaps_moves_and_failovers` has ten clients with their own caches commit, upsert, stream and read by name during 24 swaps across two
+partitions, three moves and three killed leaders. Each result must be that of the collection that had the name at its timestamp. The simulator has no renames.
+
+## Open
+
+After a forced recovery, the repeat of a commit with an idempotency key looks for losses by the names in its record. It skips a table that has been renamed, as it skips a dropped one.
