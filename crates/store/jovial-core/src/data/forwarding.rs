@@ -240,6 +240,10 @@ impl DataPlane {
                 && ((now >= request.probe_at && !request.is_for_follower)
                     || !self.is_reachable(request.leader));
             if is_abandoned || now >= request.deadline {
+                if !is_abandoned {
+                    let (to, age) = (request.leader, now - sent_at);
+                    tracing::debug!(%partition, %to, ?age, "a forwarded request has no reply");
+                }
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;
             }

@@ -47,6 +47,8 @@ pub struct LinkMonitor {
     /// Since when a ping is outstanding and no pong has arrived.
     waiting_since: Option<Duration>,
     is_suspected: bool,
+    /// The suspicion is this node's own, and so has been reported as a loss. One that follows the peer has not.
+    has_failed: bool,
     /// When the latest direct pong arrived.
     answered_at: Option<Duration>,
     /// When the oldest direct ping without a pong was sent.
@@ -70,6 +72,7 @@ impl LinkMonitor {
             ping_count: 0,
             waiting_since: None,
             is_suspected: false,
+            has_failed: false,
             answered_at: None,
             unanswered_since: None,
             round_trip: Duration::ZERO,
@@ -81,6 +84,11 @@ impl LinkMonitor {
 
     pub fn is_suspected(&self) -> bool {
         self.is_suspected
+    }
+
+    /// Returns whether the link's losses have been reported, and its messages take a detour since.
+    pub fn is_bypassed(&self) -> bool {
+        self.has_failed && self.detour.is_some()
     }
 
     pub fn ping_count(&self) -> usize {
@@ -149,7 +157,7 @@ impl LinkMonitor {
         }
         let is_latest = self.pinged_at.is_some_and(|it| it.as_millis() == sent_at.as_millis());
         self.waiting_since = (!is_latest).then_some(now);
-        (self.is_suspected, self.answered_at) = (false, Some(now));
+        (self.is_suspected, self.has_failed, self.answered_at) = (false, false, Some(now));
         self.unanswered_since = (!is_latest).then_some(sent_at + PING_INTERVAL);
         self.round_trip = now.saturating_sub(sent_at);
         self.outpaced_at.take_if(|_| is_latest);
@@ -179,7 +187,8 @@ impl LinkMonitor {
     /// keep each other on the detour.
     pub fn record_peer_detour(&mut self, now: Duration, via: NodeId) {
         if self.answered_at.is_none_or(|answered_at| now >= answered_at + 2 * PING_INTERVAL) {
-            self.suspect(now);
+            self.waiting_since.get_or_insert(now);
+            self.is_suspected = true;
             let peer_detour = Detour { via, heard_at: now, round_trip: None };
             self.set_detour(now, self.detour.or(Some(peer_detour)));
         }
@@ -190,10 +199,11 @@ impl LinkMonitor {
         }
     }
 
-    /// Suspects the link until its next pong. Returns `false` if it is suspected already.
+    /// Suspects the link until its next pong. Returns `false` if it has failed already.
     pub fn suspect(&mut self, now: Duration) -> bool {
         self.waiting_since.get_or_insert(now);
-        !std::mem::replace(&mut self.is_suspected, true)
+        self.is_suspected = true;
+        !std::mem::replace(&mut self.has_failed, true)
     }
 
     /// Returns whether the link, its detour or a former one has just timed out.

@@ -203,8 +203,7 @@ impl Routes {
                     self.send_through(node, node, RoutingMessage::Loss(self.node));
                 }
                 // The dials of a suspected link with a detour keep failing, and lose nothing.
-                let is_bypassed = self.is_suspected(node) && self.has_detour(node);
-                if !is_bypassed {
+                if !self.links.get(&node).is_some_and(|link| link.monitor.is_bypassed()) {
                     self.record_connection_loss(node);
                 }
                 self.report_transit_loss(node);

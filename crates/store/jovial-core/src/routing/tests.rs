@@ -202,6 +202,22 @@ fn route_around_cut_between_two_zones() {
 }
 
 #[test]
+fn report_loss_on_link_that_peer_has_left_first() {
+    let (gateway, leader, via) = (NodeId(1), NodeId(2), NodeId(3));
+    let mut network = Network::new(3, 3);
+    (0..50).for_each(|_| network.step(&[]));
+    network.is_cut = |from, to| from + to == 3;
+    network.step(&[(gateway, leader)]);
+    let message = PeerMessage::Data(DataMessage::ClientDisconnected(ConnectionId(1)));
+    let envelope = super::Envelope::new(leader, gateway, PlaneKind::Data, message);
+    network.in_flight.push((network.now, via, gateway, envelope.into()));
+    network.step(&[]);
+    assert!(network.routes[0].has_detour(leader) && network.losses.is_empty());
+    (0..100).for_each(|_| network.step(&[]));
+    network.assert_losses_reported([(gateway, leader)].into_iter());
+}
+
+#[test]
 fn route_around_slow_link_until_it_recovers() {
     let delays: [fn(u32, u32) -> u64; 3] = [
         |from, to| if from + to == 3 { 400 } else { 0 },
