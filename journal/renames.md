@@ -34,6 +34,9 @@ Each read and write carries a *name version*, which the partition compares for e
 `order_each_use_of_a_name_among_swaps_moves_and_failovers` has ten clients with their own caches commit, upsert, stream and read by name during 24 swaps across two
 partitions, three moves and three killed leaders. Each result must be that of the collection that had the name at its timestamp. The simulator has no renames.
 
-## Open
+## Found by an independent test
 
-After a forced recovery, the repeat of a commit with an idempotency key looks for losses by the names in its record. It skips a table that has been renamed, as it skips a dropped one.
+- After `drop a` and `rename b a`, a savepoint of both had one name twice, and gave the renamed table's history version for it. A read at its since returned the wrong
+  table. The collection that had the name first now wins, and the lookup of dropped collections counts a name from its rename instead of the creation.
+- Name versions seemed to only rise. A forced recovery that loses a swap lowers them, and a handle from before it waited for the partition to catch up for ever.
+- The repeat of a commit with an idempotency key looked for losses by the names in its record, so it skipped a renamed table. It now checks the tenant's renamed tables too.

@@ -52,3 +52,17 @@ def test_confine_tenant(tenant_client: jovial.Client) -> None:
                 with pytest.raises(jovial.DeniedError):
                     call(*names)
     tenant_client.drop_collections("own/red", "own/green")
+
+
+def test_read_dropped_table_of_savepoint_after_its_name_is_reused(
+    client: jovial.Client, table: str
+) -> None:
+    other = f"{table}-green"
+    client.create_collections(other)
+    commit_row(client, table, "blue")
+    commit_row(client, other, "green")
+    client.create_savepoint(table, table, other, ttl_ms=TTL_MS)
+    client.drop_collections(table)
+    client.rename_collection(other, table)
+    since = client.get_savepoint(table).since
+    assert read_keys(client, table, since) == read_keys(client, table, int(since)) == [b"blue"]

@@ -446,6 +446,11 @@ impl Client {
             let descriptions = self.fetch_descriptions(&dropped, Timestamp::MAX).await?;
             for (collection, state) in dropped.into_iter().zip(descriptions) {
                 let name = collection.name().to_owned();
+                let named_since = collection.get_name_since();
+                let state = state.map(|it| CollectionDescription {
+                    created_at: it.created_at.max(named_since),
+                    ..it
+                });
                 match state {
                     // It was hidden, and never had the name.
                     Some(state) if state.created_at == Timestamp::MAX => {
@@ -684,7 +689,7 @@ impl Client {
             // The partition may have yet to learn of the rename that a handle is from.
             let select = |index: usize| {
                 let (id, name_version) =
-                    (collections[index].id(), collections[index].resolved_name().version());
+                    (collections[index].id(), collections[index].resolved_name().get_min_version());
                 described[&id].clone().filter(|it| it.name_version >= name_version)
             };
             Ok(indexes.into_iter().map(select).collect())

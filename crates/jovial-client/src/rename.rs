@@ -32,7 +32,7 @@ pub(crate) struct ResolvedName {
     version: u64,
     /// Below this, another collection may have answered for the name.
     since: Timestamp,
-    /// The highest name version that a lookup has found.
+    /// The name version that the latest lookup has found. A forced recovery can lower it.
     latest_version: AtomicU64,
     /// A rename has ended since the name was resolved.
     is_lost: AtomicBool,
@@ -56,17 +56,26 @@ impl ResolvedName {
         self.version
     }
 
-    /// Returns whether a rename is known to have begun since the name was resolved.
+    /// Returns whether a rename is known to have begun, or to have been lost, since the name was resolved.
     pub fn is_superseded(&self) -> bool {
-        self.latest_version.load(Ordering::Relaxed) > self.version
+        self.latest_version.load(Ordering::Relaxed) != self.version
+    }
+
+    /// Returns the name version below which a partition has yet to follow the catalog.
+    pub fn get_min_version(&self) -> u64 {
+        self.version.min(self.latest_version.load(Ordering::Relaxed))
     }
 
     /// Learns of the renames that `entry` shows.
     pub fn observe_entry(&self, entry: &CollectionEntry) {
+        self.latest_version.store(entry.get_name_version(), Ordering::Relaxed);
+        // A forced recovery has lost the rename that gave the name.
+        if entry.get_name_version() < self.version {
+            self.is_lost.store(true, Ordering::Release);
+        }
         let Some(naming) = entry.naming.as_ref().filter(|it| it.version > self.version) else {
             return;
         };
-        self.latest_version.fetch_max(naming.version, Ordering::Relaxed);
         // Whichever rename is pending, `renamed_at` is that of the one before it.
         if naming.pending_name.is_none() && naming.former_version == self.version {
             self.kept_through.store(naming.renamed_at.0, Ordering::Relaxed);
@@ -78,8 +87,9 @@ impl ResolvedName {
 }
 
 impl Collection {
-    /// Returns the name version for a request that does not only read the past.
-    pub(crate) fn get_name_version(&self) -> u64 {
+    /// Returns the name version that requests carry. It is 0 until the first rename, and is higher for a
+    /// collection whose latest rename was later.
+    pub fn get_name_version(&self) -> u64 {
         let name = self.resolved_name();
         if self.follows_renames() {
             name.latest_version.load(Ordering::Relaxed)
@@ -123,7 +133,9 @@ impl Collection {
         Error::new(ErrorKind::NotFound, format!("collection {self}{RENAMED_SUFFIX}"))
     }
 
-    pub(crate) fn get_name_since(&self) -> Timestamp {
+    /// Returns the time below which another collection may have had this handle's name before a rename,
+    /// or `Timestamp::MIN`.
+    pub fn get_name_since(&self) -> Timestamp {
         if self.follows_renames() { Timestamp::MIN } else { self.resolved_name().since }
     }
 
@@ -148,7 +160,7 @@ impl Collection {
         description.unversioned_since = description.unversioned_since.max(since);
         description.is_replacement |= since > Timestamp::MIN;
         description.is_dropped |=
-            !self.follows_renames() && description.name_version > self.resolved_name().version;
+            !self.follows_renames() && description.name_version != self.resolved_name().version;
     }
 }
 

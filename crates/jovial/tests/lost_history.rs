@@ -321,5 +321,10 @@ async fn refuse_keys_and_imports_whose_rows_a_recovery_may_have_lost_alone() {
             let summary = import(&fleet, &format!("{tenant}/{table}"), label).expect_success();
             assert_eq!(summary[0]["skipped_row_count"], 1);
         }
+        let names = ["input", "renamed"].map(|name| format!("{tenant}/{name}"));
+        run_jovial(&fleet, &["collection", "rename", &names[0], &names[1]]).expect_success();
+        let status = session.get_outcome(query("apart")).await.unwrap_err();
+        assert!(status.message().contains("has committed, but"), "{status}");
+        assert!(session.get_outcome(query("later")).await.unwrap().into_inner().is_committed);
     }
 }

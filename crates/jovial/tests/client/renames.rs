@@ -325,3 +325,19 @@ async fn order_each_use_of_a_name_among_swaps_moves_and_failovers() {
     let written_count = uses.iter().filter(|it| !NAMES.contains(&&*it.key)).count();
     assert_eq!(table_indexes.len(), NAMES.len() + written_count, "a refused write took effect");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resolve_a_name_again_after_a_forced_recovery_has_lost_its_swap() {
+    let mut fixture = Fixture::start().await;
+    let tables = [fixture.create_table(NAMES[0]).await, fixture.create_table(NAMES[1]).await];
+    fixture.cluster.wait_for_first_node();
+    fixture.cluster.nodes[0].kill();
+    fixture.swap_pair();
+    let swapped = [fixture.resolve(NAMES[0]).await, fixture.resolve(NAMES[1]).await];
+    fixture.cluster.recover_from_first_node();
+    fixture.cluster.run(&["recover", "accept", "--all", "--accept-risk"]);
+
+    assert_renamed(fixture.read_keys(&swapped[0], ReadTime::Latest).await);
+    assert_eq!([fixture.resolve(NAMES[0]).await, fixture.resolve(NAMES[1]).await], tables);
+    fixture.read_keys(&swapped[0].follow_renames(), ReadTime::Latest).await.unwrap();
+}

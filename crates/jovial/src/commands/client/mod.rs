@@ -216,11 +216,13 @@ pub async fn resolve_collections_at(
         let descriptions = client.describe_collections(&collections).await.ok()?;
         let collections =
             Vec::from_iter(collections.iter().map(|it| it.with_history_version(None)));
-        let is_selected = descriptions.iter().all(|state| {
+        let is_selected = collections.iter().zip(&descriptions).all(|(collection, state)| {
             if timestamp < Timestamp::TIMELINE_START {
                 history_version.is_none_or(|version| version == state.history_version)
             } else {
                 state.created_at <= timestamp
+                    && (collection.get_name_since() <= timestamp
+                        || history_version == Some(state.history_version))
             }
         });
         is_selected.then_some(collections)

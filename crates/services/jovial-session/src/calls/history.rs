@@ -19,7 +19,10 @@ pub fn apply_history_versions(
     collections
 }
 
+/// If a rename has reused the name of a dropped one of `collections`, the name has that one's version.
 pub fn list_history_versions(collections: &[Collection]) -> HistoryVersions {
+    let mut collections = Vec::from_iter(collections);
+    collections.sort_by_key(|it| std::cmp::Reverse(it.get_name_version()));
     let versions = collections.iter().filter_map(|it| Some((it.name(), it.history_version()?)));
     versions.map(|(name, version)| (name.to_owned(), version)).collect()
 }

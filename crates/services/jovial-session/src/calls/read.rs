@@ -97,6 +97,9 @@ impl Session {
     /// Names that are cached need no request to the catalog.
     async fn check_created_by(&self, names: &[&String], timestamp: Timestamp) -> bool {
         let Ok(collections) = self.client.resolve_collections(names).await else { return false };
+        if collections.iter().any(|it| timestamp < it.get_name_since()) {
+            return false;
+        }
         let descriptions = self.client.describe_collections(&collections).await;
         descriptions.is_ok_and(|states| states.iter().all(|state| state.created_at <= timestamp))
     }

@@ -191,6 +191,21 @@ impl IdempotencyKey {
         let mut tables = vec![self.targets[0].collection.clone()];
         tables.extend(self.find_tables(names.as_ref().unwrap_or(&self.foreign_names)).await?);
         let named_count = tables.len();
+        // After a rename, any renamed table of the tenants may be one that the commit wrote.
+        if let Some(names) = names
+            && (named_count <= names.len() || tables.iter().any(|it| it.get_name_version() > 0))
+        {
+            let tenants = names.iter().filter_map(|name| name.split('/').next());
+            let tenants = tenants.map(|it| if it.is_empty() { &self.tenant[..] } else { it });
+            for tenant in std::collections::BTreeSet::from_iter(tenants) {
+                let others = client.list_collections(Some(tenant)).await?.into_iter();
+                tables.extend(
+                    others.filter(|it| {
+                        it.kind() == CollectionKind::Table && it.get_name_version() > 0
+                    }),
+                );
+            }
+        }
         if names.is_none() {
             let others = client.list_collections(Some(&self.tenant)).await?.into_iter();
             tables.extend(others.filter(|it| it.kind() == CollectionKind::Table));
@@ -199,9 +214,9 @@ impl IdempotencyKey {
         let (key_origin, timestamp) = (&origins[0], record.estimate_commit_timestamp());
         for (index, (table, origin)) in tables.iter().zip(&origins).enumerate().skip(1) {
             let may_lack_commit = match names {
-                Some(_) => origin.may_lack_commit(key_origin, timestamp),
+                Some(_) if index < named_count => origin.may_lack_commit(key_origin, timestamp),
                 None if index < named_count && origin.created_at > timestamp => true,
-                None => origin.get_separate_loss_end(key_origin) > timestamp,
+                _ => origin.get_separate_loss_end(key_origin) > timestamp,
             };
             if may_lack_commit {
                 let cause = format!("{table} has since been replaced or has had a forced recovery");
