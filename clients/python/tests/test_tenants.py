@@ -1,7 +1,7 @@
 """Listing and dropping tenants."""
 
 import pytest
-from conftest import start_cluster
+from conftest import start_cluster, wait_until
 from test_security import secure_cluster, tenant_client
 
 import jovial
@@ -20,6 +20,7 @@ def test_drop_tenant_with_its_views_and_idempotency_keys() -> None:
             client.drop_tenant("gone")
         client.drop_view("kept/view")
         assert [(it.name, it.state) for it in client.list_tenants("gone")] == [("gone", "active")]
+        wait_until(lambda: client.list_tenants("gone")[0].written_bytes > 0)
 
         assert client.drop_tenant("gone", wait=True) == []
         assert [it.name for it in client.list_tenants()] == ["kept"]

@@ -229,3 +229,39 @@ fn let_a_tenant_see_only_itself_and_drop_nothing() {
         run_as_tenant(&["tenant", "drop", tenant, "--force"]).expect_error("denied");
     }
 }
+
+#[test]
+fn count_usage_once_across_a_move_a_refusal_and_a_restart() {
+    let mut cluster = TestCluster::start(3);
+    cluster.run(&["collection", "create", TABLE, KEPT_TABLE]);
+    let value = "v".repeat(1000);
+    let row = jovial_types::Row { key: b"key", value: value.as_bytes(), diff: 1 };
+    let row_bytes = jovial_types::Rows::from_iter([row]).byte_count() as u64;
+    let wait_for_traffic = |cluster: &TestCluster, written_count: u64, read_count: u64| {
+        let usage = common::wait_for("the usage", || {
+            let usage = cluster.run(&["tenant", "show", "acme"]).remove(0);
+            let has_bytes = |field: &str, count| usage[field].as_u64() >= Some(count * row_bytes);
+            let is_complete =
+                has_bytes("written_bytes", written_count) && has_bytes("read_bytes", read_count);
+            (is_complete && has_bytes("stored_bytes", 1)).then_some(usage)
+        });
+        let expected = [written_count, read_count].map(|count| json!(count * row_bytes));
+        assert_eq!([usage["written_bytes"].clone(), usage["read_bytes"].clone()], expected);
+    };
+    cluster.commit_row(TABLE, "key", &value);
+    cluster.read_keys(TABLE);
+    wait_for_traffic(&cluster, 1, 1);
+
+    cluster.run(&["collection", "move", TABLE, "--to", "9"]);
+    let timestamp = cluster.commit_row(TABLE, "key", &value) - 1;
+    let unchanged = json!({"table": TABLE, "key": "key", "read_timestamp": timestamp});
+    let line = json!({"writes": [{"table": TABLE, "key": "key", "value": value}], "preconditions": [unchanged]});
+    cluster.run_with_input(&["commit"], line.to_string()).expect_error("conflict");
+
+    wait_for_traffic(&cluster, 2, 1);
+
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    cluster.wait_until_ready().unwrap();
+    wait_for_traffic(&cluster, 2, 1);
+    assert_eq!(cluster.run(&["tenant", "show", "other"])[0]["written_bytes"], 0);
+}

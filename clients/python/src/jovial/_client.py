@@ -556,6 +556,8 @@ class Client:
                 entry.state,
                 entry.collection_count,
                 entry.stored_bytes if entry.HasField("stored_bytes") else None,
+                entry.written_bytes,
+                entry.read_bytes,
             )
             for entry in response.tenants
         ]

@@ -185,6 +185,9 @@ class Tenant:
     collection_count: int
     stored_bytes: int | None
     """The size of one replica of its data, or `None` while that is unknown."""
+    written_bytes: int
+    """The rows that were written to its collections since its creation."""
+    read_bytes: int
 
 
 @dataclass(frozen=True)

@@ -1,9 +1,9 @@
-//! Periodic measurements of the data plane: for the balancer and for quotas.
+//! Periodic measurements of the data plane: for the balancer, for quotas and for billing.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
+use jovial_core::control::{NodeUsage, REPORT_INTERVAL, TenantSizes};
 use jovial_core::data::{DataPlane, PartitionStats};
 use jovial_core::gateway::TenantBytes;
 use jovial_link::ThreadTimes;
@@ -40,21 +40,24 @@ pub async fn measure_load(member: Arc<Member>, counters: Arc<Counters>) {
             capacity_bytes,
             stored_bytes: stored_bytes.clone(),
         };
-        let read_bytes = member.reads.take_read_bytes();
         let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
-            plane.record_read_bytes(read_bytes);
             plane.set_usage(usage);
             plane.list_partition_stats()
         });
         let partitions = measurements.await;
+        let mut tenant_sizes = None;
         if round % SIZE_REPORT_PERIOD == 0 {
-            // The balancer needs the size with the garbage, which a new replica receives too.
-            let measure = |partition| {
-                member.engine.measure_collections(partition).iter().map(|(_, bytes)| bytes).sum()
-            };
-            let led = partitions.iter().filter(|stats| stats.is_leader);
-            stored_bytes = led.map(|it| (it.partition, measure(it.partition))).collect();
+            let tenant_sizes = tenant_sizes.insert(TenantSizes::new());
+            stored_bytes.clear();
+            for stats in partitions.iter().filter(|stats| stats.is_leader) {
+                // The balancer needs the size with the garbage, which a new replica receives too.
+                let mut sizes = member.engine.measure_collections(stats.partition);
+                stored_bytes.push((stats.partition, sizes.iter().map(|(_, bytes)| bytes).sum()));
+                sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
+                tenant_sizes.push((stats.partition, member.request_filter.sum_by_tenant(sizes)));
+            }
         }
+        collect_traffic(&member, tenant_sizes).await;
         // The round after the last quota was removed ends the scans.
         if std::mem::replace(&mut has_quotas, member.request_filter.has_quotas()) || has_quotas {
             let tenant_bytes = measure_tenants(&member, &partitions);
@@ -64,6 +67,18 @@ pub async fn measure_load(member: Arc<Member>, counters: Arc<Counters>) {
                 .await;
         }
     }
+}
+
+/// Sums the traffic by tenant, off the data thread. With `sizes`, the catalog gets a report.
+pub async fn collect_traffic(member: &Member, sizes: Option<TenantSizes>) {
+    let read_bytes = member.reads.take_read_bytes();
+    let take_traffic = move |plane: &mut DataPlane| {
+        plane.record_read_bytes(read_bytes);
+        plane.take_traffic()
+    };
+    let traffic = member.planes.inspect(take_traffic).await.into_iter().flatten();
+    let traffic = member.request_filter.sum_by_tenant(traffic);
+    member.planes.update(move |plane: &mut DataPlane| plane.add_tenant_usage(traffic, sizes));
 }
 
 async fn sample_data_thread(member: &Member) -> (Instant, ThreadTimes) {

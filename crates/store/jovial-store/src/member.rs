@@ -27,7 +27,7 @@ use crate::directory::Identity;
 use crate::erasure::erase_dropped_tenants;
 use crate::fitness::monitor_fitness;
 use crate::frontier::{FrontierDriver, FrontierEvent};
-use crate::load::measure_load;
+use crate::load::{collect_traffic, measure_load};
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
 use crate::memory::{STATE_SHARE_DIVISOR, monitor_memory};
@@ -222,6 +222,7 @@ impl Member {
             while self.list_replicas().await.iter().any(can_hand_over) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
+            collect_traffic(self, Some(Vec::new())).await;
             tokio::time::sleep(REDIRECT_PERIOD).await;
         };
         if tokio::time::timeout(HANDOVER_TIMEOUT, wait).await.is_err() {

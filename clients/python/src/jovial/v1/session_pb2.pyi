@@ -798,16 +798,20 @@ class ListTenantsRequest(_message.Message):
     def __init__(self, tenant: _Optional[str] = ...) -> None: ...
 
 class Tenant(_message.Message):
-    __slots__ = ("name", "state", "collection_count", "stored_bytes")
+    __slots__ = ("name", "state", "collection_count", "stored_bytes", "written_bytes", "read_bytes")
     NAME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_BYTES_FIELD_NUMBER: _ClassVar[int]
+    READ_BYTES_FIELD_NUMBER: _ClassVar[int]
     name: str
     state: str
     collection_count: int
     stored_bytes: int
-    def __init__(self, name: _Optional[str] = ..., state: _Optional[str] = ..., collection_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ...) -> None: ...
+    written_bytes: int
+    read_bytes: int
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[str] = ..., collection_count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., written_bytes: _Optional[int] = ..., read_bytes: _Optional[int] = ...) -> None: ...
 
 class ListTenantsResponse(_message.Message):
     __slots__ = ("tenants",)

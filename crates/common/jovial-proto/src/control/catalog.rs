@@ -369,9 +369,27 @@ pub struct Quota {
 pub struct TenantDescription {
     pub entry: TenantEntry,
     pub collection_count: u64,
-    /// The size of one replica of the tenant's data, as last reported. It is measured only for a
-    /// tenant with a storage quota.
+    /// The size of one replica of the tenant's data, as last reported. It includes garbage, unless the
+    /// tenant has a storage quota. `None` until every partition has reported to the catalog's leader.
     pub stored_bytes: Option<u64>,
+    /// Since the tenant's creation.
+    pub traffic: Traffic,
+}
+
+/// Sizes of encoded rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Committed, appended or staged.
+    pub written_bytes: u64,
+    /// Returned by reads and listens.
+    pub read_bytes: u64,
+}
+
+impl std::ops::AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.written_bytes = self.written_bytes.saturating_add(other.written_bytes);
+        self.read_bytes = self.read_bytes.saturating_add(other.read_bytes);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::Subcommand;
 use jovial_client::diagnosis::format_variant;
 use jovial_client::{Client, ErasureProgress, Error, ErrorKind, Quota, TenantId, TenantState};
-use jovial_proto::control::{CatalogMutation, TenantDescription};
+use jovial_proto::control::{CatalogMutation, TenantDescription, Traffic};
 use serde::Serialize;
 use serde_json::json;
 
@@ -62,6 +62,8 @@ struct TenantRecord {
     state: TenantState,
     collection_count: u64,
     stored_bytes: Option<u64>,
+    #[serde(flatten)]
+    traffic: Traffic,
     quota: Quota,
     is_over_storage_quota: bool,
 }
@@ -73,6 +75,7 @@ impl From<TenantDescription> for TenantRecord {
             state: tenant.entry.state,
             collection_count: tenant.collection_count,
             stored_bytes: tenant.stored_bytes,
+            traffic: tenant.traffic,
             quota: tenant.entry.quota,
             is_over_storage_quota: tenant.entry.is_over_storage_quota,
         }
@@ -109,13 +112,24 @@ impl Command {
             }
         };
         let records: Vec<_> = tenants.into_iter().map(TenantRecord::from).collect();
-        let header = ["TENANT", "STATE", "COLLECTIONS", "STORED", "STORAGE QUOTA", "WRITE QUOTA"];
+        let header = [
+            "TENANT",
+            "STATE",
+            "COLLECTIONS",
+            "STORED",
+            "WRITTEN",
+            "READ",
+            "STORAGE QUOTA",
+            "WRITE QUOTA",
+        ];
         Ok(output.print_table(&records, header, |tenant| {
             [
                 tenant.name.clone(),
                 format_variant(&tenant.state),
                 tenant.collection_count.to_string(),
                 format_optional(tenant.stored_bytes.map(format_bytes)),
+                format_bytes(tenant.traffic.written_bytes),
+                format_bytes(tenant.traffic.read_bytes),
                 format_optional(tenant.quota.storage_bytes.map(format_bytes)),
                 format_optional(
                     tenant.quota.write_bytes_per_sec.map(|rate| format_bytes(rate) + "/s"),

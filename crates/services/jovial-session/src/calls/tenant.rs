@@ -69,5 +69,7 @@ fn to_api_tenant(tenant: TenantDescription) -> api::Tenant {
         state: format_variant(&tenant.entry.state),
         collection_count: tenant.collection_count,
         stored_bytes: tenant.stored_bytes,
+        written_bytes: tenant.traffic.written_bytes,
+        read_bytes: tenant.traffic.read_bytes,
     }
 }

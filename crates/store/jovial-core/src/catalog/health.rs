@@ -45,6 +45,8 @@ pub(super) struct GroupObservation {
     load_reports: BTreeMap<NodeId, (Monotonic, ReplicaLoad)>,
     pub stored_bytes: u64,
     pub tenant_bytes: Vec<(TenantId, u64)>,
+    /// Like `tenant_bytes`, for all tenants and with their garbage.
+    tenant_sizes: Option<Vec<(TenantId, u64)>>,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,15 @@ fn clamp_rates(report: &mut ReplicaLoad) {
     for load in tenants.chain(collections).chain([&mut report.total]) {
         *load = load.map_fields(|rate| if rate > 0.0 { rate.min(MAX_RATE) } else { 0.0 });
     }
+}
+
+fn sum_by_tenant<'a>(sizes: impl Iterator<Item = &'a (TenantId, u64)>) -> BTreeMap<TenantId, u64> {
+    let mut totals = BTreeMap::<TenantId, u64>::new();
+    for &(tenant, byte_count) in sizes {
+        let total = totals.entry(tenant).or_default();
+        *total = total.saturating_add(byte_count);
+    }
+    totals
 }
 
 impl ClusterHealth {
@@ -128,6 +139,11 @@ impl ClusterHealth {
                 group.load_reports.retain(|_, (heard_at, _)| now < *heard_at + REPORT_TIMEOUT);
                 group.load = group.iter_reports().map(|report| report.total).sum();
                 group.tenant_bytes = partition.tenant_bytes;
+            }
+        }
+        for (group, sizes) in report.tenant_sizes {
+            if let Some(group) = self.groups.get_mut(&group).filter(|group| group.leader == node) {
+                group.tenant_sizes = Some(sizes);
             }
         }
         for &(group, stored_bytes) in &usage.stored_bytes {
@@ -219,12 +235,15 @@ impl ClusterHealth {
     }
 
     pub fn sum_tenant_bytes(&self) -> BTreeMap<TenantId, u64> {
-        let mut totals = BTreeMap::<TenantId, u64>::new();
-        for &(tenant, byte_count) in self.groups.values().flat_map(|group| &group.tenant_bytes) {
-            let total = totals.entry(tenant).or_default();
-            *total = total.saturating_add(byte_count);
-        }
-        totals
+        sum_by_tenant(self.groups.values().flat_map(|group| &group.tenant_bytes))
+    }
+
+    /// Returns `None` until every partition with a collection has reported its tenants' sizes.
+    pub fn sum_tenant_sizes(&self, view: &CatalogView) -> Option<BTreeMap<TenantId, u64>> {
+        let partitions = view.topology().partitions().iter().map(|placement| placement.group);
+        let used = partitions.filter(|partition| view.count_partition(*partition) > 0);
+        let sizes = used.map(|partition| self.groups.get(&partition)?.tenant_sizes.as_ref());
+        Some(sum_by_tenant(sizes.collect::<Option<Vec<_>>>()?.into_iter().flatten()))
     }
 
     pub fn create_status(&self, now: Monotonic, view: &CatalogView) -> ClusterStatus {

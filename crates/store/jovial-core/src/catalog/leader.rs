@@ -18,6 +18,7 @@ use super::reports::CollectionReports;
 use super::savepoints::validate_savepoint;
 use super::state::{Action, Command, Maintenance};
 use super::tenants::ErasurePlanner;
+use super::usage::TrafficReports;
 use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
@@ -77,6 +78,8 @@ pub(crate) struct CatalogLeader {
     reports: CollectionReports,
     balancer: Balancer,
     erasures: ErasurePlanner,
+    /// Those that the next maintenance logs.
+    traffic_reports: TrafficReports,
     maintain_at: Monotonic,
     /// The savepoints have aged through this time.
     aged_at: Monotonic,
@@ -100,6 +103,7 @@ impl CatalogLeader {
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             erasures: ErasurePlanner::default(),
+            traffic_reports: TrafficReports::new(),
             maintain_at: now.monotonic,
             aged_at: now.monotonic,
         }
@@ -250,6 +254,10 @@ impl CatalogLeader {
         if let Some(read_token) = report.read_token {
             self.unused_requests.entry(from).or_insert((read_token, None));
         }
+        for usage in report.usage_reports.iter().filter(|it| !state.traffic.has_report(from, it.id))
+        {
+            self.traffic_reports.insert((from, usage.id), usage.traffic.clone());
+        }
         self.health.record_node(now.monotonic, from, report, usage);
         if let Some(authority) = authority {
             self.health.record_authority(now.monotonic, from, *authority);
@@ -378,9 +386,11 @@ impl CatalogLeader {
             follower.sent_version = state.view.version();
         }
         let leader_hints = self.leader_hints.clone();
+        let (secret, usage_report_id) =
+            (state.secret, state.traffic.report_ids.get(&node).copied());
         context.send(
             node,
-            ControlMessage::CatalogUpdate { deltas, secret: state.secret, leader_hints },
+            ControlMessage::CatalogUpdate { deltas, secret, leader_hints, usage_report_id },
         );
     }
 
@@ -408,6 +418,10 @@ impl CatalogLeader {
         let damaged = self.health.list_damaged_partitions(&state.damaged_partitions);
         if damaged != state.damaged_partitions {
             self.propose(context, None, Action::SetDamagedPartitions(damaged));
+        }
+        if !self.traffic_reports.is_empty() {
+            let reports = std::mem::take(&mut self.traffic_reports);
+            self.propose(context, None, Action::AddTraffic(reports));
         }
         if !self.reports.is_recovering(&state.view)
             && let Some(action) = self.erasures.plan_action(now, state, &self.health)

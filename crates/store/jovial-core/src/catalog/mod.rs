@@ -25,6 +25,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod usage;
 mod v1;
 mod v3;
 mod view;

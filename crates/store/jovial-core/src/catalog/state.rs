@@ -20,6 +20,7 @@ use super::renames::AppliedRenames;
 use super::restores::Restores;
 use super::savepoints::Savepoints;
 use super::tombstones::Tombstones;
+use super::usage::{TrafficReports, TrafficTotals};
 use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
@@ -90,6 +91,7 @@ pub(super) enum Action {
     /// These nodes have reported the latest erasure, or have left the cluster.
     ClearUnerasedNodes(Vec<NodeId>),
     FinishRenames(AppliedRenames),
+    AddTraffic(TrafficReports),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -154,6 +156,7 @@ pub(crate) struct CatalogState {
     pub(super) savepoints: Savepoints,
     /// The nodes that may have rows of removed tenants.
     pub(super) unerased_nodes: Vec<NodeId>,
+    pub(super) traffic: TrafficTotals,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -231,6 +234,7 @@ impl CatalogState {
                 let change = self.age_savepoints(elapsed);
                 self.commit_change(timestamp, None, change);
             }
+            Action::AddTraffic(reports) => self.traffic.add_reports(&self.view, reports),
             Action::BeginErasure(deleted_at) => {
                 self.commit_change(timestamp, None, self.plan_erasure(deleted_at))
             }

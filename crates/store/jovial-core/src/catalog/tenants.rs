@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CollectionEntry, EventKind, Quota, TenantDescription, TenantDetails, TenantEntry, TenantState,
+    Traffic,
 };
 use jovial_types::{Error, ErrorKind, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -112,14 +113,15 @@ impl CatalogState {
         health: &ClusterHealth,
         entries: impl Iterator<Item = &'a TenantEntry>,
     ) -> Vec<TenantDescription> {
-        let stored_bytes = health.sum_tenant_bytes();
-        let describe = |entry: &TenantEntry| TenantDescription {
-            entry: entry.clone(),
-            collection_count: self.view.count_tenant_names(entry.id) as u64,
-            stored_bytes: entry
-                .quota
-                .storage_bytes
-                .map(|_| stored_bytes.get(&entry.id).copied().unwrap_or(0)),
+        let (live_sizes, sizes) = (health.sum_tenant_bytes(), health.sum_tenant_sizes(&self.view));
+        let describe = |entry: &TenantEntry| {
+            let sizes = entry.quota.storage_bytes.map_or(sizes.as_ref(), |_| Some(&live_sizes));
+            TenantDescription {
+                entry: entry.clone(),
+                collection_count: self.view.count_tenant_names(entry.id) as u64,
+                stored_bytes: sizes.map(|sizes| sizes.get(&entry.id).copied().unwrap_or(0)),
+                traffic: self.traffic.tenants.get(&entry.id).copied().unwrap_or_default(),
+            }
         };
         entries.map(describe).collect()
     }
@@ -187,6 +189,9 @@ impl CatalogState {
                 message +=
                     &format!(", except on the silent nodes {}", format_nodes(&unerased_nodes));
             }
+            let Traffic { written_bytes, read_bytes } =
+                self.traffic.tenants.remove(&tenant.id).unwrap_or_default();
+            message += &format!(": written_bytes={written_bytes}, read_bytes={read_bytes}");
             change.events.push((EventKind::Tenant, message));
             change.delta.removed_tenants.push(tenant.id);
         }

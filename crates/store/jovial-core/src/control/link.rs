@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::Topology;
-use jovial_types::{ClusterVersion, CollectionId, GroupId, LeaseId, NodeId, Timestamp};
+use jovial_proto::control::{Topology, Traffic};
+use jovial_types::{ClusterVersion, CollectionId, GroupId, LeaseId, NodeId, TenantId, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::upstream::Upstream;
+use super::usage::{TenantSizes, UsageReporter};
 use super::{
     AuthorityReport, CollectionReport, ControlMessage, ControlOutput, NodeReport, NodeUsage,
 };
@@ -62,6 +63,7 @@ pub struct ControlLink {
     catalog_upstream: Upstream,
     report: NodeReport,
     usage: NodeUsage,
+    tenant_usage: UsageReporter,
     authority_report: Option<Box<AuthorityReport>>,
 }
 
@@ -83,6 +85,7 @@ impl ControlLink {
             catalog_upstream: Upstream::new(GroupId::CATALOG, now.monotonic),
             report: NodeReport::default(),
             usage: NodeUsage::default(),
+            tenant_usage: UsageReporter::new(random.random()),
             authority_report: None,
         }
     }
@@ -180,6 +183,23 @@ impl ControlLink {
         self.usage = usage;
     }
 
+    /// Adds to the tenants' traffic. With `sizes`, it is time to report both.
+    pub fn add_tenant_usage(
+        &mut self,
+        traffic: Vec<(TenantId, Traffic)>,
+        sizes: Option<TenantSizes>,
+    ) {
+        if self.cluster_version < ClusterVersion::V6 {
+            return;
+        }
+        if self.tenant_usage.add_traffic(&self.catalog, traffic, sizes.is_some()) {
+            self.catalog_upstream.request_soon();
+        }
+        if let Some(sizes) = sizes {
+            self.tenant_usage.sizes = sizes;
+        }
+    }
+
     pub fn handle_control_message(
         &mut self,
         now: Now,
@@ -202,7 +222,8 @@ impl ControlLink {
                     self.authority_upstream.request_soon();
                 }
             }
-            ControlMessage::CatalogUpdate { deltas, secret, leader_hints } => {
+            ControlMessage::CatalogUpdate { deltas, secret, leader_hints, usage_report_id } => {
+                usage_report_id.inspect(|id| self.tenant_usage.acknowledge_reports(*id));
                 self.catalog_upstream.record_answer(from);
                 if !std::mem::replace(&mut self.has_secret, true) {
                     outputs.push(Output::Control(ControlOutput::Secret(secret)));
@@ -274,7 +295,11 @@ impl ControlLink {
         let message = ControlMessage::FollowCatalog {
             topology_version: self.topology.version,
             catalog_version: self.catalog.version(),
-            report: Box::new(self.report.clone()),
+            report: Box::new(NodeReport {
+                usage_reports: self.tenant_usage.pending.clone(),
+                tenant_sizes: std::mem::take(&mut self.tenant_usage.sizes),
+                ..self.report.clone()
+            }),
             usage: Box::new(self.usage.clone()),
             authority: self.authority_report.take(),
         };

@@ -10,6 +10,7 @@ use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::{TenantSizes, UsageReport, UsageReportId};
 use crate::authority::ReleaseUpdate;
 use crate::catalog::CatalogDelta;
 use crate::gateway::ControlForward;
@@ -44,6 +45,8 @@ pub enum ControlMessage {
         secret: ClusterSecret,
         /// The groups that a node other than their preferred leader leads.
         leader_hints: Vec<(GroupId, NodeId)>,
+        /// The latest of the node's `usage_reports` that the catalog has applied.
+        usage_report_id: Option<UsageReportId>,
     },
     /// The partitions that had never been given a collection, at a time after the request.
     UnusedPartitions {
@@ -105,6 +108,9 @@ pub struct NodeReport {
     pub erased_version: u64,
     /// While a tenant is dropped, a timestamp at or above the deletions that the node has reported.
     pub published: Timestamp,
+    /// The link adds these two as it sends the report.
+    pub usage_reports: Vec<Arc<UsageReport>>,
+    pub tenant_sizes: TenantSizes,
 }
 
 /// Rates per second of the reads that one replica has served and, on the leader, of the writes.

@@ -16,6 +16,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 mod upstream;
+mod usage;
 pub(crate) mod write_version;
 
 pub(crate) use context::Context;
@@ -34,6 +35,7 @@ pub(crate) use stored::{
     apply_recorded, check_stored_schema, parse_golden_file, parse_golden_steps, record_golden_step,
     replay_golden_steps,
 };
+pub use usage::{TenantSizes, UsageReport, UsageReportId};
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.
 pub(crate) const RECOVERY_SKIP: u64 = 10_000_000;

@@ -51,10 +51,11 @@ impl PartitionReplica {
         self.reads.handle_effect(&effect);
         match effect {
             Effect::Storage(command) => {
-                if let (Some(leader), StorageCommand::Write { collection, rows, .. }) =
-                    (&mut self.leader, &command)
-                {
-                    leader.record_write(&self.state, *collection, rows.byte_count());
+                if let Some(leader) = &mut self.leader {
+                    if let StorageCommand::Write { collection, rows, .. } = &command {
+                        leader.record_write(&self.state, *collection, rows.byte_count());
+                    }
+                    self.load.record_written_rows(&self.state, &command);
                 }
                 return Some(command);
             }

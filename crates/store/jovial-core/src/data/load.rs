@@ -1,10 +1,11 @@
-//! Counts a replica's load by collection, for the balancer and for `jovial top`.
+//! Counts a replica's load by collection, for the balancer, for `jovial top` and for billing.
 //!
 //! The leader counts the writes that it applies, and each replica counts the reads that it serves.
 
 use std::time::Duration;
 
 use jovial_proto::activity::Activity;
+use jovial_proto::control::Traffic;
 use jovial_proto::data::Mutation;
 use jovial_proto::load::{LOAD_WINDOW, Load};
 use jovial_proto::read::Query;
@@ -14,8 +15,9 @@ use rustc_hash::FxHashMap;
 use super::DataPlane;
 use super::leader::IDLE_TICK_INTERVAL;
 use crate::catalog::{CatalogView, MIN_HOT_COST};
-use crate::control::ReplicaLoad;
-use crate::partition::{Command, Transaction};
+use crate::control::{ReplicaLoad, TenantSizes};
+use crate::partition::{Command, Partition, Transaction};
+use crate::storage::StorageCommand;
 use crate::{Monotonic, Now};
 
 /// An idle table's upper is up to one tick behind, so less than this counts as no lag.
@@ -30,6 +32,8 @@ pub struct LoadMeter {
     counts: FxHashMap<CollectionId, Load>,
     rates: Vec<(CollectionId, Load)>,
     report: ReplicaLoad,
+    /// Unlike `counts`, it is exact, and omits refused writes and moves.
+    traffic: FxHashMap<CollectionId, Traffic>,
 }
 
 impl LoadMeter {
@@ -45,6 +49,18 @@ impl LoadMeter {
                 mutations.iter().flat_map(|(_, it)| it).for_each(|it| self.record_mutation(it))
             }
             _ => {}
+        }
+    }
+
+    /// Counts the rows of a client in `command`, which is an effect of the latest entry of `state`.
+    pub fn record_written_rows(&mut self, state: &Partition, command: &StorageCommand) {
+        let (collection, rows) = match command {
+            StorageCommand::Write { collection, rows, .. } => (Some(*collection), rows),
+            StorageCommand::Stage { stage, rows, .. } => (state.get_stage_collection(*stage), rows),
+            _ => return,
+        };
+        if let Some(collection) = collection.filter(|it| !state.imports().contains_key(it)) {
+            self.traffic.entry(collection).or_default().written_bytes += rows.byte_count() as u64;
         }
     }
 
@@ -148,8 +164,31 @@ impl DataPlane {
         for ((partition, collection), byte_count) in read_bytes {
             if let Some(replica) = self.partitions.get_mut(&partition) {
                 replica.load.get_counts(collection).read_bytes += byte_count as f32;
+                // The pages of a move cannot be told from those of clients.
+                if replica.state.collections().get(&collection).is_none_or(|it| it.export.is_none())
+                {
+                    replica.load.traffic.entry(collection).or_default().read_bytes += byte_count;
+                }
             }
         }
+    }
+
+    /// Takes each replica's traffic since the previous call.
+    pub fn take_traffic(&mut self) -> Vec<FxHashMap<CollectionId, Traffic>> {
+        let take = |traffic: &mut FxHashMap<_, _>| {
+            let empty = FxHashMap::with_capacity_and_hasher(traffic.len(), Default::default());
+            std::mem::replace(traffic, empty)
+        };
+        self.partitions.values_mut().map(|replica| take(&mut replica.load.traffic)).collect()
+    }
+
+    /// See [`crate::control::ControlLink::add_tenant_usage`].
+    pub fn add_tenant_usage(
+        &mut self,
+        traffic: Vec<(TenantId, Traffic)>,
+        sizes: Option<TenantSizes>,
+    ) {
+        self.link.add_tenant_usage(traffic, sizes);
     }
 
     /// Lists the loads of the local replicas, and the lags in the partitions that this node leads.

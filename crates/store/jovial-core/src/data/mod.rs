@@ -442,6 +442,7 @@ impl DataPlane {
             loads,
             erased_version: self.get_erased_version(),
             published: dropped_tenant.map_or(Timestamp::MIN, |_| self.link.timeline().published()),
+            ..NodeReport::default()
         };
         self.link.set_report(report);
         self.next_report_at = now + REPORT_INTERVAL;

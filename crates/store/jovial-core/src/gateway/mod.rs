@@ -30,6 +30,7 @@ use jovial_proto::frontier::PartitionSubscription;
 use jovial_proto::{Principal, Rejection};
 use jovial_types::{CollectionId, TenantId};
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 
 use self::access_set::AccessSet;
 pub use self::access_set::find_first_collection;
@@ -104,6 +105,25 @@ impl RequestFilter {
                 && owner.quota.storage_bytes.is_some()
             {
                 *sums.entry(owner.id).or_default() += byte_count;
+            }
+        }
+        sums.into_iter().collect()
+    }
+
+    /// Sums the amounts of collections by tenant. It omits those of removed collections.
+    pub fn sum_by_tenant<T: Default + std::ops::AddAssign>(
+        &self,
+        amounts: impl IntoIterator<Item = (CollectionId, T)>,
+    ) -> Vec<(TenantId, T)> {
+        let (mut amounts, mut sums) =
+            (amounts.into_iter().peekable(), FxHashMap::<_, T>::default());
+        while amounts.peek().is_some() {
+            // The data thread waits for this lock when the catalog changes.
+            let tenants = self.tenants.read();
+            for (collection, amount) in amounts.by_ref().take(1024) {
+                if let Some(entry) = tenants.get_collection(collection) {
+                    *sums.entry(entry.tenant).or_default() += amount;
+                }
             }
         }
         sums.into_iter().collect()
