@@ -218,6 +218,10 @@ async fn probe_relay_and_count_refusals_with_tls() {
     let worker = Security::from_directory(&directory).unwrap();
     assert_eq!(get_path(&worker, &relay, Security::MONITORING_DNS_NAME, "/metrics").await.0, 403);
 
+    let directory = cluster.issue_credential("scraper", &Role::Monitor).unwrap().unwrap();
+    let monitor = Security::from_directory(&directory).unwrap();
+    assert_eq!(get_path(&monitor, &relay, Security::MONITORING_DNS_NAME, "/metrics").await.0, 200);
+
     // A relay's pod has no other credential for its probe.
     let directory = cluster.issue_credential("probe", &Role::Relay).unwrap().unwrap();
     cluster.run(&["ready", "--service", &relay, "--tls-dir", directory.to_str().unwrap()]);

@@ -723,3 +723,33 @@ async fn apply_one_write_quota_to_all_gateways() {
     tokio::time::timeout(TIMEOUT, use_quota).await.unwrap();
     assert!(is_refused(&operators[1]).await && is_refused(&operators[2]).await);
 }
+
+#[tokio::test]
+async fn deny_worker_the_created_and_restored_views_of_another_cluster() {
+    let cluster = start_cluster();
+    let create_view = |name, cluster_name| {
+        cluster.run(&[
+            "view",
+            "create",
+            name,
+            "--cluster",
+            cluster_name,
+            "--op=count",
+            "--input=acme/orders",
+        ]);
+    };
+    create_view("acme/first", "c1");
+    create_view("acme/second", "c2");
+    let backup = cluster.directory().join("backup");
+    cluster.run(&["backup", backup.to_str().unwrap()]);
+    cluster.run(&["restore", backup.to_str().unwrap(), "--tenant=acme", "--as=copy"]);
+    let worker = Requester::new(&cluster, "worker", "worker:c1");
+    for (name, is_expected) in
+        [("acme/first", false), ("acme/second", true), ("copy/first", false), ("copy/second", true)]
+    {
+        let CollectionEntry { id: source, partition, .. } = worker.resolve_name(name).await;
+        let (above, max_wait) = Default::default();
+        let request = DataRequest::AwaitReader { partition, source, above, max_wait };
+        assert_eq!(worker.is_denied(Request::Data(request)).await, is_expected, "{name}");
+    }
+}

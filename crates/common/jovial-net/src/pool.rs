@@ -54,7 +54,7 @@ impl FairPool {
 
     /// Returns `None` if `amount` would take `principal` above its share.
     pub fn try_acquire(&self, principal: &Principal, amount: usize) -> Option<PoolShare> {
-        let is_tenant = matches!(principal.role, Role::Tenant { .. });
+        let is_tenant = principal.role.get_tenant().is_some();
         let name = if is_tenant { Arc::default() } else { principal.name.clone() };
         let holder = Principal { name, role: principal.role.clone() };
         let mut state = self.0.lock();
@@ -63,7 +63,7 @@ impl FairPool {
         let held_by_tenants = state.held_by_tenants + if is_tenant { amount } else { 0 };
         let is_within_share = match holder.role {
             Role::Local | Role::Operator | Role::Store => true,
-            Role::Tenant { .. } => {
+            _ if is_tenant => {
                 held <= free && held_by_tenants <= state.capacity - state.capacity / 4
             }
             _ => held.div_ceil(7) <= free,
@@ -87,7 +87,7 @@ impl Drop for PoolShare {
     fn drop(&mut self) {
         let mut state = self.pool.0.lock();
         state.free += self.amount;
-        if matches!(self.holder.role, Role::Tenant { .. }) {
+        if self.holder.role.get_tenant().is_some() {
             state.held_by_tenants -= self.amount;
         }
         match state.held.get_mut(&self.holder) {

@@ -21,16 +21,37 @@ pub enum Role {
     Session,
     /// `worker`: a worker of any compute cluster.
     Worker,
+    /// `worker:CLUSTER`: a worker of one compute cluster.
+    ClusterWorker { cluster: String },
     /// `tenant:TENANT`: a client of one tenant.
     Tenant { tenant: String },
+    /// `reader` or `reader:TENANT`: reads every tenant, or one, and changes nothing.
+    Reader { tenant: Option<String> },
+    /// `monitor`: sees the state of the cluster and of every collection, but no tenant's rows.
+    Monitor,
     /// `relay`: carries the encrypted connections of clients, and may send no request of its own.
     Relay,
+}
+
+impl Role {
+    /// Returns the only tenant that the role may use, if it is limited to one.
+    pub fn get_tenant(&self) -> Option<&str> {
+        match self {
+            Self::Tenant { tenant } | Self::Reader { tenant: Some(tenant) } => Some(tenant),
+            _ => None,
+        }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Self::Reader { .. } | Self::Monitor)
+    }
 }
 
 impl FromStr for Role {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let is_tenant = |name: &str| !name.is_empty() && !name.contains('/');
         match (text, text.split_once(':')) {
             ("operator", _) => Ok(Self::Operator),
             ("store", _) => Ok(Self::Store),
@@ -40,12 +61,20 @@ impl FromStr for Role {
             (_, Some(("controller", cluster))) if !cluster.is_empty() => {
                 Ok(Self::Controller { cluster: cluster.into() })
             }
-            (_, Some(("tenant", tenant))) if !tenant.is_empty() && !tenant.contains('/') => {
+            ("reader", _) => Ok(Self::Reader { tenant: None }),
+            ("monitor", _) => Ok(Self::Monitor),
+            (_, Some(("worker", cluster))) if !cluster.is_empty() => {
+                Ok(Self::ClusterWorker { cluster: cluster.into() })
+            }
+            (_, Some(("reader", tenant))) if is_tenant(tenant) => {
+                Ok(Self::Reader { tenant: Some(tenant.into()) })
+            }
+            (_, Some(("tenant", tenant))) if is_tenant(tenant) => {
                 Ok(Self::Tenant { tenant: tenant.into() })
             }
             _ => Err(Error::invalid(format!(
-                "unknown role {text:?}: expected operator, store, relay, session, worker, \
-                 controller:CLUSTER or tenant:TENANT"
+                "unknown role {text:?}: expected operator, monitor, store, relay, session, \
+                 worker[:CLUSTER], controller:CLUSTER, reader[:TENANT] or tenant:TENANT"
             ))),
         }
     }
@@ -61,6 +90,10 @@ impl fmt::Display for Role {
             Self::Session => formatter.write_str("session"),
             Self::Relay => formatter.write_str("relay"),
             Self::Worker => formatter.write_str("worker"),
+            Self::ClusterWorker { cluster } => write!(formatter, "worker:{cluster}"),
+            Self::Reader { tenant: None } => formatter.write_str("reader"),
+            Self::Reader { tenant: Some(tenant) } => write!(formatter, "reader:{tenant}"),
+            Self::Monitor => formatter.write_str("monitor"),
             Self::Tenant { tenant } => write!(formatter, "tenant:{tenant}"),
         }
     }

@@ -139,6 +139,7 @@ async fn define_readers(
     if upstream.is_empty() {
         return define_views(lease, definitions).await;
     }
+    assign_outputs(lease.client(), definitions).await?;
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let targets = if upstream.len() > MAX_INPUT_COUNT {
         vec![ReadTarget::all(&table)]
@@ -165,8 +166,20 @@ fn write_definitions(transaction: &mut Transaction, table: &Collection, views: &
     }
 }
 
+async fn assign_outputs(client: &Client, definitions: &[ViewDefinition]) -> Result<()> {
+    let mut outputs = BTreeMap::<&str, Vec<_>>::new();
+    definitions
+        .iter()
+        .for_each(|view| outputs.entry(&view.cluster).or_default().push(view.output.id));
+    for (cluster, ids) in outputs {
+        client.assign_sources(&ids, cluster).await?;
+    }
+    Ok(())
+}
+
 /// Writes `definitions` in one transaction. Their outputs must exist and have no definition yet.
 pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Result<()> {
+    assign_outputs(lease.client(), definitions).await?;
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let mut transaction = lease.begin_transaction();
     write_definitions(&mut transaction, &table, definitions);

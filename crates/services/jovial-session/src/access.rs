@@ -10,6 +10,37 @@ use crate::idempotency;
 /// Starts the message of each refusal by the session itself.
 const DENIAL_PREFIX: &str = "the caller";
 
+/// The calls of `monitor`, which show no rows.
+const MONITOR_CALLS: &[&str] = &[
+    "describe_collection",
+    "get_savepoint",
+    "list_clusters",
+    "list_collections",
+    "list_savepoints",
+    "list_tenants",
+    "list_views",
+    "watch_catalog",
+    "watch_frontiers",
+    "watch_membership",
+];
+/// The further calls of `reader`: reads, holds, and the leases that own holds.
+const READER_CALLS: &[&str] = &[
+    "read",
+    "split_snapshot",
+    "listen",
+    "acquire_hold",
+    "renew_hold",
+    "release_hold",
+    "open_lease",
+    "renew_lease",
+    "close_lease",
+    "add_holds",
+    "downgrade_holds",
+    "set_hold_lags",
+    "advance_holds",
+    "remove_holds",
+];
+
 /// The authenticated other side of a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Caller(pub Principal);
@@ -17,10 +48,7 @@ pub struct Caller(pub Principal);
 impl Caller {
     /// Returns the tenant whose share of the session's capacities the caller uses, if any.
     pub fn tenant(&self) -> Option<&str> {
-        match &self.0.role {
-            Role::Tenant { tenant } => Some(tenant),
-            _ => None,
-        }
+        self.0.role.get_tenant()
     }
 
     /// Refuses the roles that may use nothing, before they take any of the session's capacities.
@@ -28,14 +56,31 @@ impl Caller {
         self.get_own_tenant().map(drop)
     }
 
+    /// Limits a read-only role to the calls that change nothing.
+    pub fn authorize_call(&self, call: &str) -> Result<()> {
+        let is_read = self.0.role != Role::Monitor && READER_CALLS.contains(&call);
+        match is_read || MONITOR_CALLS.contains(&call) {
+            true => Ok(()),
+            false => self.authorize_change(call),
+        }
+    }
+
+    /// Fails if the role is read-only. `subject` names the change.
+    pub fn authorize_change(&self, subject: &str) -> Result<()> {
+        if self.0.role.is_read_only() { Err(self.deny(subject)) } else { Ok(()) }
+    }
+
     /// Returns the caller's own tenant, or `None` if it may use all.
     fn get_own_tenant(&self) -> Result<Option<&str>> {
         match &self.0.role {
-            Role::Local | Role::Operator | Role::Session => Ok(None),
+            Role::Local | Role::Operator | Role::Session | Role::Monitor => Ok(None),
+            Role::Reader { tenant } => Ok(tenant.as_deref()),
             Role::Tenant { tenant } => Ok(Some(tenant)),
-            Role::Store | Role::Relay | Role::Controller { .. } | Role::Worker => {
-                Err(self.deny("a session"))
-            }
+            Role::Store
+            | Role::Relay
+            | Role::Controller { .. }
+            | Role::Worker
+            | Role::ClusterWorker { .. } => Err(self.deny("a session")),
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin, find_first_collection};
 use jovial_core::{Caller, ConnectionId, Input};
-use jovial_net::{Connection, FrameReader, Principal, Purpose, Role};
+use jovial_net::{Connection, FrameReader, Principal, Purpose};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
@@ -216,9 +216,9 @@ impl ClientConnection {
 
     fn route_admin_request(&mut self, id: u64, mut request: AdminRequest) -> Result<(), Rejection> {
         if let AdminRequest::ListActivity(query) = &mut request
-            && let Role::Tenant { tenant } = &self.client.requester.principal.role
+            && let Some(tenant) = self.client.requester.principal.role.get_tenant()
         {
-            query.tenant.get_or_insert_with(|| tenant.clone());
+            query.tenant.get_or_insert_with(|| tenant.into());
         }
         authorize_admin(&self.client.requester.principal, &request)?;
         if matches!(request, AdminRequest::Ping) {

@@ -76,10 +76,14 @@ impl CertificateAuthority {
         let role_dns_names: &[&str] = match role {
             Role::Store => &[Security::STORE_DNS_NAME],
             Role::Relay => &[Security::RELAY_DNS_NAME, Security::MONITORING_DNS_NAME],
-            Role::Session | Role::Controller { .. } | Role::Worker => {
+            Role::Session | Role::Controller { .. } | Role::Worker | Role::ClusterWorker { .. } => {
                 &[Security::MONITORING_DNS_NAME]
             }
-            Role::Local | Role::Operator | Role::Tenant { .. } => &[],
+            Role::Local
+            | Role::Operator
+            | Role::Monitor
+            | Role::Reader { .. }
+            | Role::Tenant { .. } => &[],
         };
         let is_server = !role_dns_names.is_empty();
         ensure!(is_server || hosts.is_empty(), "role {role} is no server, so it takes no hosts");

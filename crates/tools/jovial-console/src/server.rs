@@ -21,8 +21,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-/// Listens on `address`, and serves on a new thread until the process exits. Only operators and
-/// store nodes may use `restricted_routes`. `readiness` answers `/readyz`.
+/// Listens on `address`, and serves on a new thread until the process exits. Only operators,
+/// monitors and store nodes may use `restricted_routes`. `readiness` answers `/readyz`.
 pub fn start_server(
     address: &str,
     security: Security,
@@ -30,7 +30,7 @@ pub fn start_server(
     readiness: MethodRouter,
 ) -> Result<()> {
     let router = restricted_routes
-        .layer(middleware::from_fn(require_operator))
+        .layer(middleware::from_fn(require_monitoring_role))
         .route("/healthz", get("ok\n"))
         .route("/readyz", readiness);
     let fail = |error| Error::invalid(format!("cannot start the HTTP server: {error}"));
@@ -48,13 +48,13 @@ pub fn format_readiness(unready_reason: Option<&str>) -> (StatusCode, String) {
     }
 }
 
-async fn require_operator(
+async fn require_monitoring_role(
     Extension(principal): Extension<Principal>,
     request: Request,
     next: Next,
 ) -> Response {
     let refusal = match principal.role {
-        Role::Operator | Role::Store => None,
+        Role::Operator | Role::Monitor | Role::Store => None,
         // A foreign page could otherwise read the console through a DNS name that it points here.
         Role::Local => (!has_loopback_host(&request))
             .then(|| "without TLS, the host must be a loopback address".into()),

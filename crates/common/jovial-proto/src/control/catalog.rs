@@ -144,6 +144,8 @@ pub enum CatalogMutation {
     RenameCollection { collection: CollectionId, name: String },
     /// Like `RenameCollection`, for two collections that exchange their names.
     SwapCollections(Vec<CollectionId>),
+    /// Returns `Done`. Sets the `cluster` of those of `collections` that are not dropped.
+    AssignSources { collections: Vec<CollectionId>, cluster: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl CatalogMutation {
         match self {
             Self::DropCollections(collections)
             | Self::SetRetention { collections, .. }
+            | Self::AssignSources { collections, .. }
             | Self::MoveCollections { collections, .. }
             | Self::PublishCollections(collections)
             | Self::CreateSavepoint { collections, .. }
@@ -231,6 +234,8 @@ pub struct CollectionEntry {
     pub savepoint_since: Option<Timestamp>,
     /// `None` until its first rename.
     pub naming: Option<Arc<Naming>>,
+    /// The compute cluster whose view it is. A `worker:CLUSTER` credential of another may not write it.
+    pub cluster: Option<Arc<str>>,
 }
 
 impl CollectionEntry {

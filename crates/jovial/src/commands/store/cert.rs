@@ -23,7 +23,8 @@ pub enum Command {
     Issue {
         /// Who holds the credential, as logs and leases show it
         name: String,
-        /// operator, store, relay, session, worker, controller:CLUSTER or tenant:TENANT
+        /// operator, monitor, store, relay, session, worker, worker:CLUSTER, controller:CLUSTER,
+        /// reader, reader:TENANT or tenant:TENANT
         #[arg(long, value_parser = parse_role)]
         role: Role,
         #[arg(long, value_name = "DIR")]

@@ -119,7 +119,7 @@ fn start_services(cluster: &mut LocalCluster, arguments: &UpArgs) -> Result<()> 
         for number in 1..=arguments.workers {
             cluster.spawn_service(
                 &format!("worker-{name}-{number}"),
-                &Role::Worker,
+                &Role::ClusterWorker { cluster: name.clone() },
                 None,
                 build_arguments("worker"),
             )?;

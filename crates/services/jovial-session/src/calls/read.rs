@@ -48,6 +48,9 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         let names = list_names(&request.targets)?;
         caller.authorize_collections(&names)?;
+        if request.reserve {
+            caller.authorize_change("a reservation")?;
+        }
         if !request.history_versions.is_empty() {
             check_entry_count("history_versions", request.history_versions.len(), MAX_TARGETS)?;
         }

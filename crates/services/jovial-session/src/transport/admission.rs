@@ -84,6 +84,11 @@ async fn serve_within_budget(
         return Err(caller.deny("an Origin header"));
     }
     let path = request.uri().path();
+    if caller.0.role.is_read_only()
+        && let Some(call) = super::find_call_name(path)
+    {
+        caller.authorize_call(call)?;
+    }
     let has_path = |suffixes: &[&str]| suffixes.iter().any(|suffix| path.ends_with(suffix));
     let is_metered = !has_path(&UNMETERED_PATHS);
     let has_window =

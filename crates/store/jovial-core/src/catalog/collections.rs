@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
@@ -259,6 +260,7 @@ impl CatalogState {
                 is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
                 savepoint_since: None,
                 naming: None,
+                cluster: None,
             });
         }
         Ok(change)
@@ -324,6 +326,16 @@ impl CatalogState {
             entry.retention = retention;
             Ok(())
         })
+    }
+
+    pub(super) fn plan_assignment(&self, collections: &[CollectionId], cluster: &str) -> Change {
+        let (mut change, cluster) = (Change::default(), Some(Arc::from(cluster)));
+        let entries = collections.iter().filter_map(|id| self.view.get_collection(*id));
+        let entries = entries.filter(|entry| !entry.is_dropped && entry.cluster != cluster);
+        let assign =
+            |it: &CollectionEntry| CollectionEntry { cluster: cluster.clone(), ..it.clone() };
+        change.delta.collections = entries.map(assign).collect();
+        change
     }
 
     pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Result<Change> {

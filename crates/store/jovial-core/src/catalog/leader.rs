@@ -610,6 +610,7 @@ fn count_collections(mutation: &CatalogMutation) -> usize {
         CatalogMutation::DropCollections(collections)
         | CatalogMutation::CancelMoves(collections)
         | CatalogMutation::SetRetention { collections, .. }
+        | CatalogMutation::AssignSources { collections, .. }
         | CatalogMutation::CreateSavepoint { collections, .. }
         | CatalogMutation::AdvanceSavepoint { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
@@ -698,6 +699,9 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             }
             CatalogMutation::AdvanceSavepoint { name, collections, ttl, .. } => {
                 check_count(collections.len()).and(validate_savepoint(name, *ttl))
+            }
+            CatalogMutation::AssignSources { collections, cluster } => {
+                check_count(collections.len()).and(validate_name("cluster", cluster))
             }
             CatalogMutation::DropSavepoint { name } => validate_savepoint(name, None),
             CatalogMutation::Restore { step: RestoreStep::Begin, .. } => Ok(()),

@@ -178,6 +178,7 @@ impl CatalogState {
                     is_hidden: true,
                     savepoint_since: None,
                     naming: None,
+                    cluster: None,
                 }
             });
             if Naming::get_version(&copy.naming) > entry.get_name_version() {

@@ -465,6 +465,9 @@ impl CatalogState {
                 self.advance_savepoint(name, collections, *since, *ttl)
             }
             CatalogMutation::DropSavepoint { name } => self.drop_savepoint(name),
+            CatalogMutation::AssignSources { collections, cluster } => {
+                Ok(self.plan_assignment(collections, cluster))
+            }
             CatalogMutation::DropTenant(tenant) => self.drop_tenant(*tenant),
         }?;
         let first_created = self.last_collection.0.saturating_add(1);
@@ -529,6 +532,7 @@ impl CatalogState {
             | CatalogMutation::ChangeSetting { .. }
             | CatalogMutation::AdvanceSavepoint { .. }
             | CatalogMutation::DropSavepoint { .. }
+            | CatalogMutation::AssignSources { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,
         })
     }

@@ -136,6 +136,7 @@ impl From<CollectionEntry> for current::CollectionEntry {
             is_hidden: false,
             savepoint_since: None,
             naming: None,
+            cluster: None,
         }
     }
 }

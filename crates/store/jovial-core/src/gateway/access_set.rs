@@ -134,7 +134,7 @@ impl<'a> AccessSet<'a> {
             DataRequest::AwaitReader { source, .. } => touch(*source, Access::Write, 0),
             DataRequest::Describe { collections, .. }
             | DataRequest::ListHolds { collections, .. } => {
-                collections.iter().try_for_each(|id| touch(*id, Access::Read, 0))
+                collections.iter().try_for_each(|id| touch(*id, Access::Inspect, 0))
             }
             DataRequest::Mutate { mutation, .. } => match mutation {
                 Mutation::OpenWriters(sources) => {

@@ -29,7 +29,9 @@ type Verdict = Result<(), Rejection>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// Resolve, describe, read, hold or watch.
+    /// Resolve, describe, list or watch the frontiers.
+    Inspect,
+    /// Read or hold.
     Read,
     /// Commit, append or set metadata.
     Write,
@@ -56,8 +58,17 @@ fn is_unrestricted(role: &Role) -> bool {
     matches!(role, Role::Local | Role::Operator | Role::Store)
 }
 
-fn can_read_all(role: &Role) -> bool {
-    !matches!(role, Role::Tenant { .. } | Role::Relay)
+fn can_inspect_all(role: &Role) -> bool {
+    role.get_tenant().is_none() && *role != Role::Relay
+}
+
+fn can_monitor(role: &Role) -> bool {
+    is_unrestricted(role) || *role == Role::Monitor
+}
+
+/// Returns whether `role` is limited to `tenant`, which is not that of the services' tables.
+fn is_own_tenant(role: &Role, tenant: Option<&str>) -> bool {
+    role.get_tenant().is_some_and(|own| tenant == Some(own) && own != SYSTEM_TENANT)
 }
 
 /// Bounds the length of a caller's text in a message.
@@ -69,11 +80,17 @@ fn quote(text: &str) -> String {
 fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> bool {
     let (owner, name) = name.split_once('/').unwrap_or((name, ""));
     let is_system = owner == SYSTEM_TENANT;
+    let is_read = matches!(access, Access::Inspect | Access::Read);
     match role {
         Role::Local | Role::Operator | Role::Store => true,
-        Role::Tenant { tenant } => owner == tenant && !is_system,
+        Role::Tenant { .. } => is_own_tenant(role, Some(owner)),
+        Role::Reader { tenant } => {
+            is_read && (tenant.is_none() || is_own_tenant(role, Some(owner)))
+        }
+        // The states of the views are rows of the system tables.
+        Role::Monitor => access == Access::Inspect || (is_read && is_system),
         Role::Relay => false,
-        _ if access == Access::Read => true,
+        _ if is_read => true,
         Role::Session => {
             !is_system
                 || ([VIEWS_TABLE, CLUSTERS_TABLE, IDEMPOTENCY_TABLE].contains(&name)
@@ -92,14 +109,19 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
         Role::Worker if is_system => {
             access == Access::Write && name.starts_with(REPLICAS_TABLE_PREFIX)
         }
-        Role::Worker => access == Access::Write && kind == CollectionKind::Source,
+        Role::ClusterWorker { cluster } if is_system => {
+            access == Access::Write && name.strip_prefix(REPLICAS_TABLE_PREFIX) == Some(cluster)
+        }
+        Role::Worker | Role::ClusterWorker { .. } => {
+            access == Access::Write && kind == CollectionKind::Source
+        }
     }
 }
 
 impl Access {
     fn get_verb(self) -> &'static str {
         match self {
-            Self::Read => "read",
+            Self::Inspect | Self::Read => "read",
             Self::Write => "write",
             Self::Create => "create",
             Self::Publish => "publish",
@@ -121,7 +143,11 @@ fn authorize_name(
 
 /// Returns whether the `access` of `role` depends on a collection's catalog entry.
 pub(super) fn needs_entry(role: &Role, access: Access) -> bool {
-    !(is_unrestricted(role) || (access == Access::Read && can_read_all(role)))
+    match access {
+        Access::Inspect => !can_inspect_all(role),
+        Access::Read => !can_inspect_all(role) || *role == Role::Monitor,
+        _ => !is_unrestricted(role),
+    }
 }
 
 /// Allows a removed `collection`, which the caller must then mask: see [`super::masking`].
@@ -145,12 +171,18 @@ pub fn authorize_collection(
     }
     match tenants.get_collection(collection) {
         // A tenant's client must not learn another tenant's names from the message.
-        Some(entry) if !can_read_all(role) => {
+        Some(entry) if !can_inspect_all(role) => {
             require(is_allowed(role, access, &entry.name, entry.kind), principal, || {
                 format!("{} collection {collection}", access.get_verb())
             })
         }
-        Some(entry) => authorize_name(principal, access, &entry.name, entry.kind),
+        Some(entry) => match (role, entry.cluster.as_deref()) {
+            (Role::ClusterWorker { cluster }, Some(owner)) if owner != cluster => {
+                let action = format!("write {}, a view of cluster {owner:?}", quote(&entry.name));
+                Err(deny(principal, &action))
+            }
+            _ => authorize_name(principal, access, &entry.name, entry.kind),
+        },
         None if tenants.is_removed(collection) => Ok(()),
         None => Err(Rejection::NotReady {
             reason: format!("the node does not know collection {collection} yet"),
@@ -159,9 +191,9 @@ pub fn authorize_collection(
 }
 
 fn authorize_names(principal: &Principal, names: &[String]) -> Verdict {
-    names
-        .iter()
-        .try_for_each(|name| authorize_name(principal, Access::Read, name, CollectionKind::Table))
+    names.iter().try_for_each(|name| {
+        authorize_name(principal, Access::Inspect, name, CollectionKind::Table)
+    })
 }
 
 pub fn authorize_data(
@@ -185,8 +217,12 @@ pub fn authorize_data(
     if let DataRequest::Mutate { mutation: Mutation::RestoreMetadata { .. }, .. } = access_set.0 {
         return require(false, principal, || "restore metadata".into());
     }
+    // Preconditions and reservations only read, but they make writers wait.
+    if let DataRequest::Commit { .. } | DataRequest::Reserve { .. } = access_set.0 {
+        require(!principal.role.is_read_only(), principal, || "write or lock".into())?;
+    }
     if let DataRequest::ListHolds { collections, .. } = access_set.0 {
-        let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
+        let is_allowed = can_inspect_all(&principal.role) || !collections.is_empty();
         require(is_allowed, principal, || "list the holds of all tenants".into())?;
     }
     // Any other request has no recorded outcome, and its partition would refuse it as a whole.
@@ -208,13 +244,18 @@ pub fn authorize_data(
 }
 
 pub fn authorize_admin(principal: &Principal, request: &AdminRequest) -> Verdict {
-    if let AdminRequest::ListActivity(query) = request {
-        let is_own = matches!(&principal.role, Role::Tenant { tenant }
-            if query.tenant.as_ref() == Some(tenant) && tenant != SYSTEM_TENANT);
-        let is_allowed = is_own || is_unrestricted(&principal.role);
-        return require(is_allowed, principal, || "see the activity of other tenants".into());
-    }
-    let is_allowed = is_unrestricted(&principal.role) || matches!(request, AdminRequest::Ping);
+    let role = &principal.role;
+    let is_allowed = match request {
+        AdminRequest::Ping => true,
+        AdminRequest::ListActivity(query) => {
+            let is_allowed = can_monitor(role) || is_own_tenant(role, query.tenant.as_deref());
+            return require(is_allowed, principal, || "see the activity of other tenants".into());
+        }
+        AdminRequest::GetNodeStatus | AdminRequest::GetInstanceId | AdminRequest::ListProcesses => {
+            can_monitor(role)
+        }
+        _ => is_unrestricted(role),
+    };
     require(is_allowed, principal, || "administer a node".into())
 }
 
@@ -254,7 +295,7 @@ fn authorize_authority(principal: &Principal, request: &AuthorityRequest) -> Ver
         | AuthorityRequest::ListMembership { filter, .. } => {
             let is_own = filter.members.is_none()
                 && filter.role_prefix.iter().all(|prefix| owns_election(role, prefix));
-            require(can_read_all(role) || is_own, principal, || {
+            require(can_inspect_all(role) || is_own, principal, || {
                 "watch other tenants' processes".into()
             })
         }
@@ -262,15 +303,17 @@ fn authorize_authority(principal: &Principal, request: &AuthorityRequest) -> Ver
         | AuthorityRequest::CloseLease { .. }
         | AuthorityRequest::Resign { .. } => Ok(()),
         AuthorityRequest::ListLeases { .. } => {
-            require(can_read_all(role), principal, || "list leases".into())
+            require(can_inspect_all(role), principal, || "list leases".into())
         }
+        AuthorityRequest::ListEvents { .. } if can_monitor(role) => Ok(()),
         _ => Err(deny(principal, "administer leases")),
     }
 }
 
 fn can_register_as(role: &Role, owner: &Owner) -> bool {
     match (owner.kind, role) {
-        (OwnerKind::Controller, Role::Controller { cluster }) => {
+        (OwnerKind::Controller, Role::Controller { cluster })
+        | (OwnerKind::Worker, Role::ClusterWorker { cluster }) => {
             owner.cluster.as_ref() == Some(cluster)
         }
         (OwnerKind::Worker, Role::Worker) | (OwnerKind::Session, Role::Session) => true,
@@ -286,8 +329,9 @@ fn owns_election(role: &Role, name: &str) -> bool {
         (Role::Controller { cluster }, Some(("controller", rest))) => rest == cluster,
         (Role::Session, Some(("session" | "service" | "tenant", _)))
         | (Role::Worker, Some(("worker", _))) => true,
-        (Role::Tenant { tenant }, Some(("tenant", rest))) => {
-            rest.split_once('/').is_some_and(|(owner, _)| owner == tenant)
+        (Role::Tenant { tenant: own }, Some(("tenant", rest)))
+        | (Role::ClusterWorker { cluster: own }, Some(("worker", rest))) => {
+            rest.split_once('/').is_some_and(|(owner, _)| owner == own)
         }
         _ => false,
     }
@@ -300,6 +344,9 @@ fn authorize_catalog(
 ) -> Verdict {
     let role = &principal.role;
     match request {
+        CatalogRequest::Mutate { .. } if role.is_read_only() => {
+            Err(deny(principal, "change the catalog"))
+        }
         CatalogRequest::Mutate {
             mutation:
                 CatalogMutation::CreateCollections { collections, .. }
@@ -312,6 +359,7 @@ fn authorize_catalog(
             mutation:
                 CatalogMutation::DropCollections(collections)
                 | CatalogMutation::SwapCollections(collections)
+                | CatalogMutation::AssignSources { collections, .. }
                 | CatalogMutation::SetRetention { collections, .. },
             ..
         } => collections
@@ -332,7 +380,7 @@ fn authorize_catalog(
             authorize_collection(principal, Access::Alter, *collection, tenants)
         }
         CatalogRequest::ListHiddenCollections { .. } => {
-            require(can_read_all(role), principal, || "list other tenants' collections".into())
+            require(can_inspect_all(role), principal, || "list other tenants' collections".into())
         }
         CatalogRequest::ResolveNames(names) => authorize_names(principal, names),
         CatalogRequest::ResolveDroppedNames(names) => names
@@ -341,24 +389,23 @@ fn authorize_catalog(
         // See `redact_response`.
         CatalogRequest::ResolveIds(_) => Ok(()),
         CatalogRequest::ListCollections { tenant, .. }
-        | CatalogRequest::WatchCollections { tenant, .. } => {
-            let is_own = matches!(role, Role::Tenant { tenant: own } if tenant.as_ref() == Some(own) && own != SYSTEM_TENANT);
-            require(can_read_all(role) || is_own, principal, || {
-                "list other tenants' collections".into()
-            })
-        }
+        | CatalogRequest::WatchCollections { tenant, .. } => require(
+            can_inspect_all(role) || is_own_tenant(role, tenant.as_deref()),
+            principal,
+            || "list other tenants' collections".into(),
+        ),
         CatalogRequest::ListTenants { .. } => {
-            require(can_read_all(role), principal, || "list tenants".into())
+            require(can_inspect_all(role), principal, || "list tenants".into())
         }
         CatalogRequest::DescribeTenant(tenant) => {
-            let is_allowed = is_allowed(role, Access::Read, tenant, CollectionKind::Table);
+            let is_allowed = can_inspect_all(role) || is_own_tenant(role, Some(tenant));
             require(is_allowed, principal, || format!("describe tenant {}", quote(tenant)))
         }
         CatalogRequest::Mutate { mutation: CatalogMutation::DropTenant(_), .. } => {
             require(*role == Role::Session, principal, || "drop a tenant".into())
         }
         CatalogRequest::GetSettings => {
-            require(can_read_all(role), principal, || "read the cluster's settings".into())
+            require(can_inspect_all(role), principal, || "read the cluster's settings".into())
         }
         // The catalog accepts only the collections of the tenant in the savepoint's name.
         CatalogRequest::Mutate {
@@ -378,17 +425,21 @@ fn authorize_catalog(
             ids.try_for_each(|id| authorize_collection(principal, Access::Read, *id, tenants))
         }
         CatalogRequest::ListSavepoints { prefix, .. } => {
-            require(can_read_all(role) || owns_savepoint(role, prefix), principal, || {
+            require(can_inspect_all(role) || owns_savepoint(role, prefix), principal, || {
                 "list savepoints whose names do not start with its TENANT/".into()
             })
+        }
+        CatalogRequest::GetClusterStatus | CatalogRequest::ListEvents { .. }
+            if can_monitor(role) =>
+        {
+            Ok(())
         }
         _ => Err(deny(principal, "administer the cluster")),
     }
 }
 
 fn owns_savepoint(role: &Role, name: &str) -> bool {
-    let owner = name.split_once('/').map(|(owner, _)| owner).filter(|it| *it != SYSTEM_TENANT);
-    matches!(role, Role::Tenant { tenant } if owner == Some(tenant))
+    is_own_tenant(role, name.split_once('/').map(|(owner, _)| owner))
 }
 
 /// Reports the collections that `principal` may not read as absent.
@@ -396,11 +447,14 @@ pub fn redact_response(principal: &Principal, response: &mut ControlResponse) {
     if let ControlResponse::Collections { collections, .. } = response {
         for entry in collections {
             entry.take_if(|entry| {
-                !is_allowed(&principal.role, Access::Read, &entry.name, entry.kind)
+                !is_allowed(&principal.role, Access::Inspect, &entry.name, entry.kind)
             });
         }
     }
 }
+
+#[cfg(test)]
+mod role_tests;
 
 #[cfg(test)]
 mod tests {
@@ -434,6 +488,7 @@ mod tests {
             arrival: Default::default(),
             former_owner: None,
             savepoint_since: None,
+            cluster: None,
             predecessor: Default::default(),
             naming: None,
         };

@@ -191,13 +191,13 @@ impl RequestFilter {
         collections.clone().try_for_each(|collection| {
             authorization::authorize_collection(
                 &requester.principal,
-                Access::Read,
+                Access::Inspect,
                 *collection,
                 &tenants,
             )
         })?;
         let mask = CollectionMask::new(&requester.principal, &tenants);
-        Ok(collections.copied().filter(|id| mask.is_masked(Access::Read, *id)).collect())
+        Ok(collections.copied().filter(|id| mask.is_masked(Access::Inspect, *id)).collect())
     }
 
     /// Signs the lease tokens in `response`, and removes what `requester` may not see.

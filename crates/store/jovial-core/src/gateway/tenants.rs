@@ -13,6 +13,7 @@ pub struct IndexedCollection {
     pub kind: CollectionKind,
     /// `TENANT/NAME`.
     pub name: Arc<str>,
+    pub cluster: Option<Arc<str>>,
 }
 
 #[derive(Default)]
@@ -43,7 +44,8 @@ impl TenantIndex {
         }
         for entry in &delta.collections {
             let (tenant, kind, name) = (entry.tenant, entry.kind, entry.name.clone());
-            self.collections.insert(entry.id, IndexedCollection { tenant, kind, name });
+            let cluster = entry.cluster.clone();
+            self.collections.insert(entry.id, IndexedCollection { tenant, kind, name, cluster });
             self.highest_collection = self.highest_collection.max(Some(entry.id));
         }
         for collection in &delta.removed_collections {

@@ -58,6 +58,9 @@ impl Session {
         request: api::OpenLeaseRequest,
     ) -> Result<api::OpenLeaseResponse> {
         caller.authorize_cluster(request.cluster.as_deref())?;
+        if request.cluster.is_some() {
+            caller.authorize_change("a lease in a cluster")?;
+        }
         let mut options = LeaseOptions::new(OwnerKind::Client, request.name);
         let duration =
             request.duration_ms.map_or(options.duration, |it| Duration::from_millis(it.into()));

@@ -46,6 +46,7 @@ pub fn create_catalog_at(version: u64, quota: Quota) -> CatalogView {
         former_owner: None,
         savepoint_since: None,
         naming: None,
+        cluster: None,
     };
     let mut catalog = CatalogView::default();
     assert!(catalog.apply_delta(&CatalogDelta {

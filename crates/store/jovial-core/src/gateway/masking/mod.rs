@@ -51,7 +51,7 @@ impl<'a> CollectionMask<'a> {
             }
             DataRequest::Mutate { mutation, .. } => self.mask_mutation(mutation),
             DataRequest::Describe { collections, .. } => {
-                collections.iter_mut().for_each(|id| *id = self.mask_id(Access::Read, *id));
+                collections.iter_mut().for_each(|id| *id = self.mask_id(Access::Inspect, *id));
             }
             // `authorize_data` refuses these if they name a removed collection.
             DataRequest::Read(_)
@@ -107,6 +107,11 @@ impl<'a> CollectionMask<'a> {
     }
 
     pub fn mask_control_request(&self, request: &mut ControlRequest) {
+        if let ControlRequest::Catalog(CatalogRequest::Mutate { mutation, .. }) = request
+            && let CatalogMutation::AssignSources { collections, .. } = mutation
+        {
+            collections.retain(|id| !self.is_masked(Access::Alter, *id));
+        }
         // The catalog changes all collections or none, and its error names the lowest absent id.
         if let ControlRequest::Catalog(CatalogRequest::Mutate { mutation, .. }) = request
             && let CatalogMutation::DropCollections(collections)

@@ -152,6 +152,7 @@ fn build_entry(id: CollectionId, name: &str) -> CollectionEntry {
         predecessor: Predecessor::None,
         savepoint_since: None,
         naming: None,
+        cluster: None,
     }
 }
 
