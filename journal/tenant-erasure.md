@@ -28,3 +28,8 @@ The tail copy needed its own step: a short record leaves the later sectors of a 
 - **Another tenant's view** can be a copy of the rows, so it blocks the drop.
 
 **Open.** A write to a deleted collection is logged before it is refused, so a writer that goes on after the erasure puts its new rows in the log.
+
+## Usage for billing
+
+The load meters that drive the balancer are 32-bit floats that decay, so they cannot be billed. Bytes are counted separately, as integers: writes by the leader from the effects that it applies, so
+that a refusal or a follower adds nothing, and reads by the replica that serves the page. A node repeats a report until it is acknowledged, and the catalog adds each report once. A crash loses what the node had not yet reported, so the error favors the tenant.

@@ -5,6 +5,7 @@ import json
 import re
 import ssl
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -75,11 +76,12 @@ def test_limit_reader_to_reading_its_tenant(secure_cluster: Cluster, tmp_path: P
         assert [row.key for row in client.read("own/table").rows] == [b"key"]
         assert next(client.listen("own/table")).updates
         assert [tenant.name for tenant in client.list_tenants()] == ["own"]
-        for call in [
+        calls: list[Callable[[], object]] = [
             lambda: client.read("other/table"),
             lambda: commit_row(client, "own/table", "key"),
             lambda: client.open_lease("member", cluster="tenant/own/cluster"),
-        ]:
+        ]
+        for call in calls:
             with pytest.raises(jovial.DeniedError):
                 call()
     reservation = {"targets": [{"collection": "own/table"}], "reserve": True}

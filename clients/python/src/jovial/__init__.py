@@ -18,6 +18,7 @@ from jovial._hold import Hold
 from jovial._lease import Leadership, Lease
 from jovial._savepoint import Savepoint
 from jovial._stream import OrderedStream, StreamPosition, StreamTransaction
+from jovial._trace import trace_calls
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -77,4 +78,5 @@ __all__ = [
     "Update",
     "View",
     "Writer",
+    "trace_calls",
 ]

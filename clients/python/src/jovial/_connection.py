@@ -29,6 +29,7 @@ from jovial._errors import (
     UnavailableError,
 )
 from jovial._monitor import Call, CallMonitor, start_thread
+from jovial._trace import METADATA
 from jovial.v1 import control_pb2 as control
 from jovial.v1 import session_pb2 as api
 
@@ -240,7 +241,9 @@ class Session:
         repeatable_count: float,
     ) -> Generator[Response, None, None]:
         """Another session may take over while fewer than `repeatable_count` have been received."""
-        call = self._start_call(path, response_type, lambda method: method(request, timeout))
+        call = self._start_call(
+            path, response_type, lambda method: method(request, timeout, METADATA.get())
+        )
         try:
             for response_count in itertools.count():
                 if response_count < repeatable_count:
@@ -300,7 +303,9 @@ class Session:
                 "a streamed transaction needs a thread, which interpreter shutdown prevents"
             )
         call = self._start_call(
-            PATHS_BY_CALL[call_name], response_type, lambda method: method.future(requests)
+            PATHS_BY_CALL[call_name],
+            response_type,
+            lambda method: method.future(requests, metadata=METADATA.get()),
         )
         future: grpc.Future[Response] = call.rpc
         return future
@@ -309,7 +314,11 @@ class Session:
         if sys.is_finalizing():
             raise InvalidError("a stream needs a thread, which interpreter shutdown prevents")
         path = PATHS_BY_CALL["CommitOrdered"]
-        return self._start_call(path, api.CommitOrderedResponse, lambda method: method(requests))
+        return self._start_call(
+            path,
+            api.CommitOrderedResponse,
+            lambda method: method(requests, metadata=METADATA.get()),
+        )
 
     def wait_for_response(self, future: "grpc.Future[Response]") -> Response:
         """Returns the result of `start_request_stream`."""

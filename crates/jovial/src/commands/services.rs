@@ -10,8 +10,8 @@ use jovial_services::metrics::{
     get_unready_reason, register_controller_metrics, register_worker_metrics,
 };
 use jovial_services::{
-    CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, register_session_metrics,
-    retry_transient, run_controller, run_session, run_worker,
+    CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, TraceExporter,
+    register_session_metrics, retry_transient, run_controller, run_session, run_worker,
 };
 
 use super::view::{ClusterCommand, ViewCommand};
@@ -92,6 +92,12 @@ pub struct SessionArguments {
     /// How long an idempotency key is kept; give every session the same value
     #[arg(long, value_name = "DURATION", default_value = "1h")]
     idempotency_retention: humantime::Duration,
+    /// A collector's OTLP/HTTP address, which gets a span for each traced call [default: none]
+    #[arg(long, env = "JOVIAL_OTLP_ENDPOINT", value_name = "URL")]
+    otlp_endpoint: Option<String>,
+    /// The share of the calls without a `traceparent` header that are traced
+    #[arg(long, value_name = "RATIO", default_value_t = 0.0, requires = "otlp_endpoint")]
+    trace_sample_ratio: f64,
     #[command(flatten)]
     monitoring: MonitoringArguments,
 }
@@ -129,6 +135,11 @@ impl Command {
                     get_unready_reason,
                     register_session_metrics,
                 )?;
+                let start_exporter = |endpoint| {
+                    TraceExporter::start(endpoint, arguments.trace_sample_ratio, &arguments.name)
+                };
+                let _exporter =
+                    arguments.otlp_endpoint.as_deref().map(start_exporter).transpose()?;
                 let mut builder = tokio::runtime::Builder::new_multi_thread();
                 let runtime = builder.worker_threads(SESSION_THREAD_COUNT).enable_all().build()?;
                 runtime.block_on(arguments.run(options))

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use jovial_client::{Error, Result, Rows, Timestamp, split_collection_name};
 use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
 pub use jovial_reconciler::*;
-pub use jovial_session::{SessionOptions, register_session_metrics, run_session};
+pub use jovial_session::{SessionOptions, TraceExporter, register_session_metrics, run_session};
 
 static MEMORY_BUDGET: LazyLock<Arc<MemoryBudget>> =
     LazyLock::new(|| Arc::new(MemoryBudget::new(memory_limit::read_budget_bytes())));

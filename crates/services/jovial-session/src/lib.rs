@@ -15,6 +15,7 @@ mod limits;
 mod metrics;
 mod registry;
 mod session;
+mod traces;
 mod transport;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::metrics::register_session_metrics;
 use crate::session::Session;
+pub use crate::traces::TraceExporter;
 
 /// The settings of a session.
 #[derive(Clone)]

@@ -1,4 +1,4 @@
-//! Records each call of either protocol in the metrics.
+//! Records each call of either protocol in the metrics, and in a span if it is traced.
 
 use std::time::Instant;
 
@@ -9,6 +9,7 @@ use jovial_client::ErrorKind;
 
 use super::{for_unary_calls, for_unary_control_calls};
 use crate::metrics::{CANCELLED_OUTCOME, METRICS, OK_OUTCOME};
+use crate::traces::CallSpan;
 
 macro_rules! list_call_names {
     ($($name:ident($request:ident) -> $response:ident;)*) => {
@@ -41,17 +42,22 @@ struct CallRecord {
     call: &'static str,
     outcome: &'static str,
     started_at: Instant,
+    span: Option<CallSpan>,
 }
 
 impl Drop for CallRecord {
     fn drop(&mut self) {
         METRICS.record_call(self.call, self.outcome, self.started_at.elapsed());
+        if let Some(span) = self.span.take() {
+            span.end(self.outcome);
+        }
     }
 }
 
 pub async fn record_call(request: Request, next: Next) -> Response {
     let Some(call) = find_call_name(request.uri().path()) else { return next.run(request).await };
-    let mut record = CallRecord { call, outcome: CANCELLED_OUTCOME, started_at: Instant::now() };
+    let (started_at, span) = (Instant::now(), CallSpan::start(call, &request));
+    let mut record = CallRecord { call, outcome: CANCELLED_OUTCOME, started_at, span };
     let response = next.run(request).await;
     record.outcome = get_failure(&response).map_or(OK_OUTCOME, ErrorKind::as_str);
     response
