@@ -33,3 +33,18 @@ The tail copy needed its own step: a short record leaves the later sectors of a 
 
 The load meters that drive the balancer are 32-bit floats that decay, so they cannot be billed. Bytes are counted separately, as integers: writes by the leader from the effects that it applies, so
 that a refusal or a follower adds nothing, and reads by the replica that serves the page. A node repeats a report until it is acknowledged, and the catalog adds each report once. A crash loses what the node had not yet reported, so the error favors the tenant.
+
+## Cost
+
+`brief.toml` ran for 20 s on 32 cores, three times each and alternating, before erasure and after it, usage, [roles](roles.md) and [traces](traces.md). The second build also has `jovial config`.
+Nothing was dropped or traced during the runs.
+
+| | Before | After |
+|---|---|---|
+| Store CPU, cores | 5.36 to 5.58 | 5.33 to 5.41 |
+| Commit p50, ms | 2.75 to 2.93 | 2.77 to 2.89 |
+| Commit p99, ms | 9.4 to 11.1 | 10.4 to 11.5 |
+| Release build, s (one run) | 146 | 144 |
+| Executable, MB | 58.2 | 60.2 |
+
+The effect of an erasure on a loaded cluster is not measured.
