@@ -70,3 +70,22 @@ partitions is 5.2 GB each, and a node has 12 replicas, or 63 GB. A dead node's r
 the two other nodes of its [cell](placement.md), each at the default 64 MiB/s, which takes about 8 minutes
 after the 60 s delay. Independent placement took 2, with 12 sources. On 5 nodes the same data is 600 GB per node, 4 survivors share
 the work, and it takes about an hour. So small clusters with much data are exposed for longest.
+
+## With the grid and hubs, in release 0.6.0
+
+Gateways, mirrors, the grid and hubs have replaced the pacing and the relays above. These are calculations from the [profile of 48 nodes](where-the-time-goes.md), for the same load on each node
+and machines of 2 cores. Such a machine can afford about 10,000 packets a second each way, and a node writes each busy link about 170 times a second. Nothing above 48 nodes was measured.
+
+| In order | At 48 nodes, measured | At 1,000 | Saturates at about |
+|---|---|---|---|
+| 1. The largest tenant's partition | 11% of the load. It waits for credits in the burst, even on 4 cores | 21 times as much, if its share stays | 48 nodes. Beyond, it must be split, and its transactions then span partitions |
+| 2. The links of a column, which carry requests and mirrored frontiers | 15 links, and 6,300 packets a second in all | 332 links, and 56,000 packets | 110 nodes |
+| 3. The five hubs | 9 members each, and 8,800 packets a second, of which they cause about 1,500 | 200 members, and 34,000 packets | 300 nodes |
+| 4. Mirroring, since a node's controllers watch nearly every partition | 45 millicores | 940 | 300 nodes, where it takes the room of a burst |
+| 5. The catalog | See above | 22% of a core, and 2 minutes of snapshots | Over 1,000 |
+
+Item 2 follows from three fixed columns. A grid with 32 columns of 32 nodes would have about 62 links for each node, and needs longer rounds too. Item 3 needs a second level of hubs, which adds two hops.
+Item 4 goes away only if the controllers that watch the same tenants share gateways. None of these is built.
+
+At 1 TB, 48 nodes have 70 GB each, against 0.5 in the measured runs, whose reads all came from memory. A node's 470 reads a second, and 1,300 in the burst, would then mostly go to the disk, for each
+file that has their range. That was not measured, and probably binds before the repair time above. On 1,000 nodes the same data is 3 GB each, and fits their memory.

@@ -347,3 +347,25 @@ The checker found no violation in 105 million operations, and no lease expired f
 
 **Question for 12 machines.** One machine cannot cut a node's power or destroy its disk, and its faults meet spare cores. How long do commits stall on 2-core machines when a node is killed,
 one is frozen, a zone is cut off, a node is rebuilt and one loses power, and does the history stay correct? The same machines then run `brief.toml` on 3 and on 5 nodes.
+
+`quarter.toml` ran for 185 s on 12 nodes in three zones, with a timeout of 10 s. The first run, at `c42b0a49` with the changes of that entry, had no violation. But two reads timed out, and the longest commit took 2.3 s:
+see [peer-detour-hides-loss.md](bugs/peer-detour-hides-loss.md). Its power loss came after the load had ended. The second ran at `94efc5b7` with that fix:
+
+| Fault | The highest visible p99 of a second, ms: at the fault | At the return |
+|---|---|---|
+| None, in the first 20 s | 402, with a median of 220 | |
+| A voter is killed for 10 s | 571 | 612, and above 350 for 10 s |
+| A voter is frozen for 10 s | 621 | 325 |
+| A zone is cut off for 10 s | 434 | 329 |
+| A node is destroyed, and rebuilt empty after 40 s | 357 | 448 |
+| A node loses its power and its sync marker for 5 s | 312 | 357 |
+
+No call failed, no lease expired falsely, and the checker found no violation in 22 million operations. The longest commit took 1,116 ms, which misses the target of 1 s, and spanned several partitions.
+The longest on one partition took 815. The faults did not run on 48 nodes, and the clients were never spread over 1,000 machines, since the targets were missed without either.
+
+| `brief.toml` for 30 s, three runs | Visible p50 | Visible p99 |
+|---|---|---|
+| 3 nodes | 25, 18, 20 | 70, 38, 57 |
+| 5 nodes | 38, 26, 29 | 99, 55, 57 |
+
+On earlier machines the skeleton had 15 / 40 on 3 nodes, where the store had 41 / 137 while one of its machines lost 0.6 of a core.

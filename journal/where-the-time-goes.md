@@ -108,3 +108,83 @@ and the hosts' contention changed within minutes, so the medians are more reliab
 - **No hubs** would save 6 ms more, but a voter then sends 14,000 packets a second, which grows with the cluster. **More syncs** saved 2.5 ms for 60 millicores, which these machines lack. **A lower priority
   for reads** changed nothing in the burst. None of the three was kept.
 - **The last controller** was mostly on a client machine that its host starved. One of the 18 lost 5.2 of its 8 cores, and had the last controller for 59% of the commits.
+
+**Third question for 48 machines.** What is the table after this release's changes, and do machines of 4 cores meet the targets that those of 2 miss?
+
+## The second table, at `94efc5b7` with the fix of `976a91a3`
+
+`growth.toml` ran once on each kind of machine, with 30 s of warm-up, 30 s of steady load, the burst of 20 s and 6 s more, and a timeout of 10 s. Neither history had a violation
+in its 120 million operations, and no lease expired falsely.
+
+| | 2 cores: steady | Burst | 4 cores: steady | Burst |
+|---|---|---|---|---|
+| Table writes a second | 80,000 | 192,000 of 250,000 | 80,000 | 249,000 |
+| Failed calls | | 205,000, with those just after it | 0 | 0 |
+| Each second's visible p99: least, median, most | 254, 396, 698 | Failures | 150, 277, 1,087 | 274, 410, 969 |
+| The skeleton's p50 / p99 | 41 / 72 | 44 / 74 | 41 / 92 | 44 / 164 |
+| **Phases, p50 / p99 in ms** | | | | |
+| Client: schedule, reads, earlier attempts | 0.2 / 45 | 0.4 / 9,265 | 0.2 / 16 | 0.3 / 43 |
+| Client: credits and resends | 0.0 / 0.5 | 32 / 4,829 | 0.0 / 0.5 | 0.0 / 0.8 |
+| Client to gateway | 5.2 / 33 | 17 / 116 | 2.5 / 13 | 3.8 / 21 |
+| Gateway: queue and credits | 0.9 / 7.9 | 8.2 / 3,096 | 0.2 / 3.4 | 1.2 / 176 |
+| Gateway to leader | 11 / 47 | 58 / 605 | 4.1 / 38 | 10 / 53 |
+| Timeline: floor | 11 / 46 | 49 / 237 | 4.9 / 38 | 9.1 / 49 |
+| Leader's queue | 0.3 / 8.0 | 2.3 / 314 | 0.1 / 9.6 | 0.3 / 17 |
+| Replication | 5.5 / 16 | 31 / 126 | 2.3 / 13 | 5.5 / 21 |
+| Log sync | 8.2 / 21 | 27 / 110 | 3.2 / 27 | 6.5 / 25 |
+| Commit notice and apply | 7.5 / 32 | 43 / 221 | 2.5 / 14 | 7.3 / 32 |
+| Timeline: publication | 0.0 / 7.4 | 0.0 / 14 | 0.0 / 3.7 | 0.0 / 2.6 |
+| Reply to gateway | 12 / 49 | 56 / 286 | 4.3 / 32 | 11 / 57 |
+| Reply to client | 4.9 / 45 | 8.8 / 323 | 2.3 / 12 | 4.0 / 20 |
+| Acknowledged after | 76 / 203 | 665 / 13,189 | 31 / 156 | 70 / 325 |
+| Seen by 50% of its controllers after | 82 / 223 | 872 / 13,442 | 34 / 192 | 83 / 401 |
+| By 90% | 94 / 247 | 975 / 13,580 | 44 / 227 | 101 / 459 |
+| By the last | 124 / 404 | 1,100 / 13,723 | 67 / 291 | 129 / 531 |
+| **The median store machine, in millicores** | | | | |
+| Computing, and of that reads and scans | 484, 39 | 730, 147 | 542, 44 | 949, 197 |
+| Sending | 489 | 465 | 895 | 834 |
+| Disk | 116 | 98 | 230 | 209 |
+| Busy in all | 1,364 | 1,510 | 2,051 | 2,307 |
+| Stolen (90%; the most) | 63 (116; 266) | 137 (185; 230) | 143 (1,013; 2,269) | 128 (785; 2,263) |
+| Idle, and of that waiting for the disk | 573, 31 | 348, 8 | 1,721, 276 | 1,427, 122 |
+| The data thread: running; waiting for a core | 462; 356 | 500; 455 | 579; 159 | 622; 207 |
+| Packets sent a second | 6,300 | 5,300 | 14,800 | 11,600 |
+
+**On 2 cores, the median has not moved since the first table, and the burst is no better:** 192,000 against 197,000, with more failed calls, on other machines. The steady tail of seconds is gone.
+
+| Why the last were last | |
+|---|---|
+| 2 cores, steady | Three controllers were last for 65% of the slowest 1%. All were on the client machine that lost 4.4 of its 8 cores to its host |
+| 2 cores, burst | The two largest tenants had 82% of the slowest 1%, in refusals and retries. The largest one's leader spent 354 millicores on reads, and sent 55 MB a second |
+| 4 cores, steady | Slower machines: a tenth of the store machines lost a core or more. One that lost 1.6 led 2% of the commits, and 29% of the slowest |
+| 4 cores, burst | More work: the largest tenant had 65% of the slowest 1%, which waited for its leader's credits |
+
+### What stands in the way
+
+- **The burst on 2 cores: CPU.** A machine gives out at 1.5 busy cores, and has 1.36 busy before the burst. Packets take 0.47 of that and syncs 0.1, whatever the load. At 192,000 table writes a second,
+  computing has the 0.73 that is left, against 0.48 at 80,000. The whole burst took 0.95 on 4 cores. So a node must compute a quarter less, and the profile is flat: the largest term, reads, has a fifth.
+- **The steady p99 on 2 cores: ten hops, each of which waits for a round.** Even the median is above the skeleton's p99. Shorter rounds need packets, and 4 cores show the price: 2.3 times the packets for a median of 31 ms.
+- **The p99 on 4 cores: the hosts.** A commit needs its gateway, its leader, two hubs and a controller's machine, and no copy of the work runs elsewhere. With a tenth of the machines starved, the slowest 1% meet one.
+  The skeleton had 92 and 164 ms there. No machines that could be had met the targets of 100 and 200 ms.
+
+## `brief.toml` on one machine
+
+At the same commit, at full size for 60 s, with TLS. The five nodes and all clients had 12 cores, **of which other programs took 3.2**. On 32 idle cores the same workload is about three times as fast: see
+[performance.md](../docs/performance.md#commit-latency).
+
+| Commit to visible, p50 / p99 | Limit |
+|---|---|
+| 15.5 / 46 ms | About 1 ms: one sync, and four messages on loopback. The primitives add up to 0.35 cores, and the nodes took 2.4 |
+
+| Phase, in ms | p50 | p99 | Slowest |
+|---|---|---|---|
+| Client: schedule, reads, earlier attempts; credits | 0.2; 0.0 | 4.6; 0.9 | 1.7; 0.2 |
+| Client to gateway; its queue and credits | 1.3; 0.1 | 9.1; 2.3 | 7.2; 1.6 |
+| Gateway to leader; floor; leader's queue | 1.5; 1.4; 0.0 | 7.7; 6.5; 1.0 | 8.3; 3.8; 1.2 |
+| Replication; log sync; notice and apply; publication | 0.9; 3.6; 0.5; 0.0 | 3.8; 9.7; 4.3; 0.2 | 2.7; 8.4; 2.8; 0.1 |
+| Reply to gateway; to client | 0.6; 1.3 | 6.3; 7.5 | 5.0; 3.8 |
+| Acknowledged after | 13.5 | 40 | |
+| Seen by 50%, 90% and the last of its controllers after | 15.4, 17.8, 18.9 | 45, 52, 55 | |
+
+The nodes and the clients computed on 4.3 cores, sent on 0.7 and used the disk on 0.5. Three cores were idle, and 0.1 was stolen. No node, tenant or controller stood out among the slowest 1%.
+A quarter of those spanned several partitions, against 5% of all, and waited longest for their frames.
