@@ -189,10 +189,36 @@ Cheaper reads of an aged store are the remaining lever.
 
 | Fault | Seen as | Change |
 |---|---|---|
-| A client's window followed the mean queue delay of all answers | On 48 small machines, one saturated partition cut every tenant's goodput to a quarter. The cause was inferred from the code | **Open.** In a model, it sufficed that a late answer that a prompt one has overtaken limits only its own tenant and partitions |
+| A client's window followed the mean queue delay of all answers | On 48 small machines, one saturated partition cut every tenant's goodput to a quarter. The cause was inferred from the code | [A window for those partitions](#a-saturated-partition) |
 | A dominant tenant was limited whenever the others' p90 rose by 8 ms | Two tenants got 7,300 to 8,200 of 10,000 table writes a second from idle nodes with a noisy disk. The trace had the limit at 37 to 290 | It does not shrink while the data thread is under 60% busy, unless the writes are large |
 | The same, where commits take 55 ms | On 12 small machines, commits waited in gateways for up to 2 s while replication took a steady 55 ms. The cause was inferred too | **Open.** In a model, it sufficed to let the tenant double the others' usual p90 |
 | Each answer searched all waiting flows | 11% of an overloaded session's CPU | After a search that finds nothing, the next waits for a few answers. Not measured |
 
 The second change has a unit test, but **no gain was shown on a cluster.** When the two tenants' run was repeated, the disk was quiet, and every variant carried the load at a p99 of 18 to 21 ms.
 A dominant tenant at a round trip of 40 ms did not show the third fault on one machine.
+
+## A saturated partition
+
+A send that starts later and is answered sooner has passed every queue that the lane shares. So the lane's window now gets only that send's delay, and partitions whose answers
+exceed it by 100 ms get a window of their own. One for each tenant was not built: with 600 tenants, even the least size would bound nothing.
+
+In `keep_goodput_of_other_partitions_beside_saturated_one`, one partition has a queue of 1 s, and no call to the others is refused or takes 100 ms. Under a uniform overload in the simulator's
+`burst` profile, two seeds have 7,205 and 7,293 commits in the 10 s of the burst, against 7,829 and 7,855 before, at peaks that are 2% and 5% lower. The builds differ in other changes too.
+**It was not measured on a cluster with a saturated partition, nor alternated with the earlier build on real processes.** The only real bursts with it ran on a host that withheld
+45% of the CPU time, and had a goodput of 0.24 to 0.44. A part of that may be this change's.
+
+## The p99 after a burst is that of an aged store
+
+One run at 12,000 table writes a second on one core had no burst at all. Its p99 by second was 50 to 500 ms for 50 s, and then 340 to 3,900, as after a burst.
+
+| Share of the core | In the first seconds | After 70 s without a burst | After 70 s with one |
+|---|---|---|---|
+| Read threads | 0.5% | 13% | 23% |
+| Flushes and merges | 0% | 15% | 13% |
+
+The ramp finds its peak before the first flush, and while reads are held to half of the writes' cost. No rule of flow control can then make 60% of it a light load. The profiles are flat.
+A lower priority for the read threads was not built, since it would starve reads beside any busy process.
+
+After a restart of all nodes, one traced run committed nothing for 3 s. The core was busy with the replay of three logs, page faults (18%) and handshakes. Its backlog drained at twice the steady rate.
+
+In a run at twice a peak of 20,000, before the windows of partitions, the mean goodput was 1.07 and the lowest of 5 s was 0.76. One of 532,636 failures was `indeterminate`.

@@ -4,10 +4,14 @@
 //! so does every retry. Lanes share nothing, so nodes alone decide how their capacity is divided. A send may start while its tenant and its partitions together have fewer in
 //! flight than are free. One tenant thus takes at most a third of the window, and one stalled partition half.
 //!
+//! The lane's window follows only the queues that all its sends share. Partitions whose answers are
+//! overtaken by later sends get a window of their own, so that a saturated one slows no other.
+//!
 //! Other sends wait in their lane's fair queue. A new call fails without a send if its flow's queue would
 //! take over `MAX_EXPECTED_WAIT`, unless that is the backlog of an outage.
 //! journal/flow-control.md has the measurements.
 
+mod partition_windows;
 mod window;
 
 use std::hash::{BuildHasher, Hash};
@@ -24,7 +28,8 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use self::window::{DEFAULT_BULK_SIZE, DEFAULT_SIZE, Window};
+use self::partition_windows::PartitionWindows;
+use self::window::{DEFAULT_BULK_SIZE, DEFAULT_SIZE, MIN_SIZE, Window};
 
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(1);
 /// A call with fewer ahead of it is never refused, however slow they are.
@@ -95,6 +100,13 @@ struct Share {
     silent_since: Instant,
 }
 
+/// The smallest windows in which a send may start.
+#[derive(Clone, Copy, Default)]
+struct RequiredSizes {
+    lane: usize,
+    partitions: usize,
+}
+
 #[derive(Default)]
 struct InFlight {
     count: usize,
@@ -103,15 +115,18 @@ struct InFlight {
 }
 
 impl InFlight {
-    /// Returns the smallest window in which a send of `flow` may start, or `None` if its partitions are stalled.
-    fn get_required_size(&self, now: Instant, flow: Flow) -> Option<usize> {
+    /// Returns `None` if the partitions of `flow` are stalled.
+    fn get_required_sizes(&self, now: Instant, flow: Flow) -> Option<RequiredSizes> {
         let [tenant, partitions] = flow.get_share_keys().map(|key| self.shares.get(&key));
         let is_stalled = |share: &Share| {
             share.in_flight_count >= MAX_STALLED_COUNT && now >= share.silent_since + STALL_DURATION
         };
         let count_sends = |share: Option<&Share>| share.map_or(0, |it| it.in_flight_count);
-        (!partitions.is_some_and(is_stalled))
-            .then(|| self.count + count_sends(tenant) + count_sends(partitions) + 1)
+        let (tenant_count, partitions_count) = (count_sends(tenant), count_sends(partitions));
+        (!partitions.is_some_and(is_stalled)).then(|| RequiredSizes {
+            lane: self.count + tenant_count + partitions_count + 1,
+            partitions: partitions_count + tenant_count.min(partitions_count) + 1,
+        })
     }
 
     fn add_send(&mut self, now: Instant, flow: Flow) {
@@ -172,6 +187,7 @@ struct Waiter {
 
 struct State {
     window: Window,
+    partition_windows: PartitionWindows,
     in_flight: InFlight,
     queue: FairQueue<Flow, Waiter>,
     /// That of all of `queue`.
@@ -179,7 +195,7 @@ struct State {
     backlogs: FxHashMap<Flow, Backlog>,
     last_waiter_id: u64,
     /// The credits of woken waiters, and since when. A future that is no longer polled loses its credit.
-    unclaimed: FxHashMap<u64, (Flow, Instant)>,
+    unclaimed: FxHashMap<u64, (Flow, Instant, RequiredSizes)>,
     /// The latest answer, or the first send since nothing was in flight.
     silent_since: Instant,
     /// The length of `queue` that an outage or a growing window explains: twice its calls, less a quarter of those served
@@ -194,17 +210,24 @@ struct State {
 
 impl State {
     fn can_start(&self, now: Instant, flow: Flow) -> bool {
-        self.in_flight.get_required_size(now, flow).is_some_and(|size| size <= self.window.size())
+        self.in_flight.get_required_sizes(now, flow).is_some_and(|required| {
+            required.lane <= self.window.size()
+                && required.partitions <= self.partition_windows.get_size(flow)
+        })
     }
 
-    /// Returns the smallest window in which the send would have started.
-    fn start_send(&mut self, now: Instant, flow: Flow) -> usize {
+    /// Returns whether a window of `flow` is as large as the store allows.
+    fn is_saturated(&self, now: Instant, flow: Flow) -> bool {
+        self.window.is_saturated(now) || self.partition_windows.is_saturated(now, flow)
+    }
+
+    fn start_send(&mut self, now: Instant, flow: Flow) -> RequiredSizes {
         if self.in_flight.count == 0 {
             self.silent_since = now;
         }
-        let used_size = self.in_flight.get_required_size(now, flow).unwrap_or(0);
+        let used_sizes = self.in_flight.get_required_sizes(now, flow).unwrap_or_default();
         self.in_flight.add_send(now, flow);
-        used_size
+        used_sizes
     }
 
     /// Gives the free credits to waiters.
@@ -213,11 +236,14 @@ impl State {
             let (in_flight, size) = (&self.in_flight, self.window.size());
             let mut is_limited = in_flight.count >= size;
             let is_eligible = |flow: &Flow| {
-                let Some(required_size) = in_flight.get_required_size(now, *flow) else {
+                let Some(required) = in_flight.get_required_sizes(now, *flow) else {
                     return false;
                 };
-                is_limited |= required_size > size;
-                required_size <= size
+                if !self.partition_windows.check_size(*flow, required.partitions) {
+                    return false;
+                }
+                is_limited |= required.lane > size;
+                required.lane <= size
             };
             let next = (in_flight.count < size).then(|| self.queue.pop(is_eligible)).flatten();
             let Some((flow, waiter)) = next else {
@@ -234,8 +260,8 @@ impl State {
             if waiter.wake.send(()).is_ok() {
                 self.backlogs.entry(flow).and_modify(|backlog| backlog.record_start(now));
                 self.backlog.record_start(now);
-                self.start_send(now, flow);
-                self.unclaimed.insert(waiter.id, (flow, now));
+                let used_sizes = self.start_send(now, flow);
+                self.unclaimed.insert(waiter.id, (flow, now, used_sizes));
                 self.outage_allowance -= 0.25;
             }
         }
@@ -253,7 +279,7 @@ impl State {
         let is_too_slow = self.backlog.is_too_slow(now, preceding_count)
             || self.backlogs.get(&flow).is_some_and(|backlog| backlog.is_too_slow(now, length));
         let is_excess = is_too_slow
-            && self.window.is_saturated(now)
+            && self.is_saturated(now, flow)
             && self.queue.len() as f64 > self.outage_allowance
             && !self.is_silent(now);
         if is_excess || length >= MAX_FLOW_LENGTH {
@@ -278,8 +304,8 @@ impl State {
         self.queue.extract_if(|waiter| waiter.wake.is_closed());
         self.backlogs.retain(|flow, _| self.queue.count_items(flow) > 0);
         let is_old =
-            |_: &u64, (_, since): &mut (Flow, Instant)| now >= *since + COLLECTION_INTERVAL;
-        for (_, (flow, _)) in self.unclaimed.extract_if(is_old) {
+            |_: &u64, (_, since, _): &mut (_, Instant, _)| now >= *since + COLLECTION_INTERVAL;
+        for (_, (flow, ..)) in self.unclaimed.extract_if(is_old) {
             self.in_flight.remove_send(flow, None);
         }
         self.wake_waiters(now);
@@ -299,8 +325,10 @@ impl Credits {
         let now = Instant::now();
         let retry_budget = Arc::new(AtomicU32::new(MAX_RETRY_COUNT * ANSWERS_PER_RETRY));
         let is_bulk = |lane| lane == WorkClass::BulkWrite.get_lane();
+        let get_default_size = |lane| if is_bulk(lane) { DEFAULT_BULK_SIZE } else { DEFAULT_SIZE };
         let create_state = |lane| State {
-            window: Window::new(now, if is_bulk(lane) { DEFAULT_BULK_SIZE } else { DEFAULT_SIZE }),
+            window: Window::new(now, MIN_SIZE, get_default_size(lane)),
+            partition_windows: PartitionWindows::default(),
             in_flight: InFlight::default(),
             queue: FairQueue::default(),
             backlog: Backlog::new(now),
@@ -327,12 +355,12 @@ impl Credits {
         if state.backlogs.contains_key(&flow) || !state.can_start(now, flow) {
             return None;
         }
-        let used_size = state.start_send(now, flow);
+        let used_sizes = state.start_send(now, flow);
         Some(Credit {
             state: Some(self.get_lane(flow.class).clone()),
             flow,
             sent_at: now,
-            used_size,
+            used_sizes,
         })
     }
 
@@ -352,14 +380,13 @@ impl Credits {
         if now >= deadline {
             return Err(state.build_refusal(now, flow));
         }
-        if state.unclaimed.remove(&id).is_none() {
-            state.start_send(now, flow);
-        }
+        let unclaimed = state.unclaimed.remove(&id).map(|(.., used_sizes)| used_sizes);
+        let used_sizes = unclaimed.unwrap_or_else(|| state.start_send(now, flow));
         Ok(Credit {
             state: Some(self.get_lane(flow.class).clone()),
             flow,
             sent_at: now,
-            used_size: state.window.size(),
+            used_sizes: RequiredSizes { lane: state.window.size(), ..used_sizes },
         })
     }
 
@@ -375,7 +402,7 @@ impl Credits {
         state.backlogs.entry(flow).or_insert(Backlog::new(now));
         if follows_outage || state.is_silent(now) {
             state.outage_allowance += 2.0;
-        } else if !state.window.is_saturated(now) {
+        } else if !state.is_saturated(now, flow) {
             state.outage_allowance += 1.0;
         }
         if state.can_start(now, flow) {
@@ -430,7 +457,7 @@ pub(crate) struct Credit {
     state: Option<Arc<Mutex<State>>>,
     flow: Flow,
     sent_at: Instant,
-    used_size: usize,
+    used_sizes: RequiredSizes,
 }
 
 impl Credit {
@@ -439,7 +466,9 @@ impl Credit {
         let Some(state) = self.state.take() else { return };
         let (mut state, now) = (state.lock(), Instant::now());
         let queue_delay = (now - self.sent_at).saturating_sub(service_time);
-        state.window.record_answer(now, (self.sent_at, self.used_size), queue_delay);
+        let send = (self.sent_at, self.used_sizes.partitions);
+        let shared_delay = state.partition_windows.record_answer(now, self.flow, send, queue_delay);
+        state.window.record_answer(now, (self.sent_at, self.used_sizes.lane), shared_delay);
         state.in_flight.remove_send(self.flow, Some(now));
         state.silent_since = now;
         let earn = |budget| (budget < MAX_RETRY_COUNT * ANSWERS_PER_RETRY).then_some(budget + 1);

@@ -196,6 +196,33 @@ async fn send_calls_of_other_tenant_class_or_partition_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keep_goodput_of_other_partitions_beside_saturated_one() {
+    // The other partitions need 45 calls in flight.
+    let (credits, service_time) = (create_credits(), 5 * LATENCY);
+    let [saturated_node, node] = [(); 2].map(|()| Node::new(Duration::ZERO, service_time));
+    let offer_background_load = async {
+        // Other clients keep the queue of the saturated partition at 1 s, whatever this one sends.
+        for _ in 0..2000 {
+            let busy_until = *saturated_node.busy_until.lock();
+            *saturated_node.busy_until.lock() =
+                busy_until.max(Instant::now() + Duration::from_secs(1));
+            sleep(LATENCY).await;
+        }
+    };
+    let hot_flows = [build_flow(0, &[2])];
+    let flows = Vec::from_iter((1..50).map(|index| build_flow(index, &[3 + index as u32 % 11])));
+    let (hot, others, ()) = tokio::join!(
+        saturated_node.offer_load(&credits, &hot_flows, 4.0),
+        node.offer_load(&credits, &flows, 0.9),
+        offer_background_load
+    );
+    assert!(hot.refusal_count > 50_000, "{hot:?}");
+    assert_eq!(others.refusal_count, 0, "{others:?}");
+    assert_millis(others.max_latency, 50..100);
+    assert_idle(&credits).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keep_window_of_small_writes_while_other_lanes_wait_in_nodes() {
     for class in [WorkClass::Read, WorkClass::Scan, WorkClass::BulkWrite] {
         let (node, credits) = (Node::new(Duration::ZERO, LATENCY), create_credits());

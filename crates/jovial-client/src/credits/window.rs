@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const MIN_SIZE: usize = 12;
+/// The least size of a lane's window.
+pub const MIN_SIZE: usize = 12;
 /// A window that has not been needed returns to this size.
 pub const DEFAULT_SIZE: usize = 256;
 /// The same for bulk writes, which a node must keep in memory while they wait.
@@ -16,7 +17,7 @@ pub const DEFAULT_BULK_SIZE: usize = 24;
 /// Below the unanswered requests that a node accepts on one connection.
 const MAX_SIZE: usize = 49_152;
 /// Above the delay that the batching of socket writes adds on a busy node.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Each client may have this many more requests in queues, which makes clients' shares converge.
 const EXTRA_QUEUED_COUNT: f64 = 2.0;
 /// A window that met a queue this recently is as large as the store allows.
@@ -50,6 +51,7 @@ impl Round {
 
 pub struct Window {
     size: usize,
+    min_size: usize,
     default_size: usize,
     round: Round,
     /// The lowest queue delays of the latest two rounds.
@@ -58,14 +60,20 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(now: Instant, default_size: usize) -> Self {
+    pub fn new(now: Instant, min_size: usize, default_size: usize) -> Self {
         Self {
             size: default_size,
+            min_size,
             default_size,
             round: Round::new(now),
             min_delays: [Duration::ZERO; 2],
             queue_seen_at: None,
         }
+    }
+
+    /// Returns a window of `size` that has just met a queue.
+    pub fn new_saturated(now: Instant, min_size: usize, size: usize) -> Self {
+        Self { size, queue_seen_at: Some(now), ..Self::new(now, min_size, min_size) }
     }
 
     pub fn size(&self) -> usize {
@@ -126,6 +134,6 @@ impl Window {
         } else {
             (self.size - 1).max(self.default_size).max(round.used_size.min(self.size))
         };
-        self.size = size.clamp(MIN_SIZE, MAX_SIZE);
+        self.size = size.clamp(self.min_size, MAX_SIZE);
     }
 }
