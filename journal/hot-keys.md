@@ -43,10 +43,22 @@ alternately, three times each. The four workloads of 30 s ran beside the others,
 
 Locks are kept, and turns are deleted. The changes were measured only together, so their separate gains are unknown.
 
+## Locking first
+
+Each call began with a read and a commit that was bound to conflict, whose log entry delayed the lock's owner. A client now remembers the targets whose latest call waited for its lock
+for over twice its own attempt, and their next call locks after its read. Every locked call renews or clears that mark, so it needs no timer and no new message.
+An attempt of 125 ms or more clears it too, since a first lock lasts only 250 ms.
+
+| Commits a second, in three runs | `one-commit` | `one-key` | Share |
+|---|---|---|---|
+| Above | 988, 696, 825 | 688, 542, 607 | 70%, 78%, 73% |
+| Locking first | 879, 765, 877 | 697, 711, 795 | 79%, 93%, 91% |
+
+**The two rows did not alternate,** and the later build has other changes of the commit path, so the gain of this change alone is not known. One run on a busy machine had 76%.
+The other workloads were not compared.
+
 ## Costs and what remains
 
-- **The target of 80% of one commit's rate is missed.** Each call still begins with a read and a commit that is bound to conflict, which shares the log with the
-  lock's owner. That is the likely cause, and it was not tested. Next to try: lock first on keys whose last grant had other requests waiting.
 - Plans no longer lose to writes, so writes wait for plans: a quarter as many commit in `spanned-slow`. One fails if a plan outlasts its timeout.
 - `spanned-queues` asks for up to 10.5 s of plans on one key, with a timeout of 10 s, so some calls must fail.
 - A lock needs only read access, and a client that renews it can keep writers out for 60 s instead of 5 s.

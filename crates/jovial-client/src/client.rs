@@ -20,7 +20,7 @@ use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
 use crate::read::StalenessBounds;
 use crate::retry::Effect;
-use crate::transaction::{RecentCommits, WitnessSuspension};
+use crate::transaction::{ContendedKeys, RecentCommits, WitnessSuspension};
 use crate::transport::{Call, Failure, Router, extract_response};
 
 /// How long a long poll of the authority or the catalog waits for a change.
@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     pub leases: LeaseRegistry,
     pub recent_commits: RecentCommits,
     pub witness_suspension: WitnessSuspension,
+    pub contended_keys: ContendedKeys,
     pub staleness: StalenessBounds,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
@@ -110,6 +111,7 @@ impl Client {
             leases: LeaseRegistry::default(),
             recent_commits: RecentCommits::default(),
             witness_suspension: WitnessSuspension::default(),
+            contended_keys: ContendedKeys::default(),
             staleness: StalenessBounds::default(),
             clock: Arc::default(),
             counters: Arc::default(),
