@@ -78,3 +78,18 @@ With 50 ms, a keepalive behind the chunks of a large message on a narrow link ca
 **Not unified.** The pings of a link still have their own instance of the detector, and a connection its own count of silent intervals. They decide on detours and dials,
 which are costly and must stay slow, so they take only a verdict that a quorum has confirmed. The probe timers remain for lost announcements.
 A failed node that leads nothing is announced by nobody, so on a grid the messages through it still wait for the pings.
+
+## The tests that the shorter timeouts had weakened
+
+| Test | Was weakened to | Now |
+|---|---|---|
+| `tolerate_leader_that_stalls_regularly` | A first stall of 40 ms, not 60 | 60 again. The followers do suspect the leader, but it resumes before their pre-votes return. It used to send only keepalives until its next heartbeat, and those end no pre-vote. It now sends heartbeats at once after a pause of 50 ms |
+| `never_suspect_node_that_answers_pings` | Delays of up to 30 ms, not 40 | 40 again, with no change: the timeout follows the rising delays |
+| `keep_leader_whose_round_trip_rises_in_bursts` | Replaced by `stop_returning_leadership_to_voter_whose_round_trip_rises_in_bursts` | **Not restored** |
+
+The third contradicts the target. Ten times, its leader's round trip rises to 450 ms in 1.1 s and falls back in 2.3 s, while the followers are 1 ms apart, and it required no election.
+A commit takes at least one round trip of its leader, which is above 100 ms for 78% of that time. So no rule can both keep that leader and commit within 100 ms.
+What the test protected against was a leadership that flaps, and its replacement bounds that: exactly one election in the ten bursts, and three if 5 s lie between them.
+
+The first test is at the limit of the same conflict. It passes at a round trip of 22 ms, where a pre-vote takes long enough. On loopback a first stall of 60 ms still causes an election,
+since nothing tells it from a freeze, and a frozen leader already costs 84 to 88 ms of the 100.

@@ -43,12 +43,27 @@ With calls that time out after 300 ms, seed 0 of the simulator's `low-bandwidth`
 
 The three changes of the second row were not measured apart. They cut the four worst seeds from between 4.4 and 5.4 s to between 0.6 and 3.3, but other seeds then met the second cause.
 
+A follower at first protected a slow leader against a candidate on probation, which cost the two remaining seeds 2 s. It now suffices that one of the two has not been demoted.
+The 100 seeds were not repeated with that.
+
+Two causes remain. `experiments/overload/slow-node-verdict.patch` addresses both, and **has not run in the simulator.**
+
+| Fault | Seeds | Cause |
+|---|---|---|
+| `slow-network`, with timeouts of 300 ms | 3 of 99 wait for 3.2 to 3.6 s, and one seed of another build exceeded 5 s | A node that has just recovered reports its former delay for 3 s, which hides the next slow node |
+| `low-bandwidth`, with large commits | 3 of 84 exceed 5 s, and none of 120 others | In one traced seed, only chunks arrived from a follower. It probably counted as inactive, so its slow leader saw no faster quorum, and nobody campaigned |
+
+**Failed:** counting a late tick for the time that it took, so that a starved node needs three polls for its verdict and not six. One freeze then sufficed, and the node that resumed got no leadership back.
+
 ## Measured
 
 In the simulator's `failover` profile, with three nodes, the node was never replaced before. It now is after at most 350 ms, and 1.1 s between zones.
 
 On real processes, in one run on a busy machine (8,000 writes a second, data in memory, 20 busy loops for 8 s), the p99 of commit to visible was 812 and 736 ms in
 the first two seconds, and then 45 to 54, against 38 before the loops. The longest commit took 1.9 s.
+
+On a quiet machine with a disk, two runs had a commit p99 of 74 and 70 ms in the worst second, and a visible p99 of 156 and 140. In a traced run with 253 ms, the followers elected before the
+verdict. In one with 707 ms on a busy machine they never did, and the verdict took 1.6 s. So the figure probably follows the timeouts that earlier noise has left.
 
 **The target of 100 ms in the worst second is missed,** also in the simulator, at 150 to 180 ms. It allows slow commits for 10 ms, and the first silence of a starved
 node looks like a checkpoint. A timeout that does not adapt to one peer's stalls would catch it, at the price of an election for each such stall. That was not tried.

@@ -290,7 +290,7 @@ mod tests {
 
     #[test]
     fn never_suspect_node_that_answers_pings() {
-        assert_eq!(run_connection(|index| Some(1 + u64::from(index % 30))), []);
+        assert_eq!(run_connection(|index| Some(1 + u64::from(index % 40))), []);
     }
 
     #[test]

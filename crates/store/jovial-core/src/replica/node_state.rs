@@ -110,6 +110,8 @@ pub struct NodeState {
     pub is_busy: bool,
     /// Between two polls. It decays with each tick.
     longest_pause: Duration,
+    /// Between the latest two polls.
+    latest_pause: Duration,
     /// As in `Health::Loading`.
     pub is_loading: bool,
     pub disk_level: DiskLevel,
@@ -142,6 +144,7 @@ impl NodeState {
             is_unfit: false,
             is_busy: false,
             longest_pause: Duration::ZERO,
+            latest_pause: Duration::ZERO,
             is_loading: false,
             disk_level: DiskLevel::Normal,
             adds_rows: |_| false,
@@ -334,7 +337,7 @@ impl NodeState {
     /// Dates the messages that arrived since the previous call. Returns the newly suspected peers.
     pub fn advance_time(&mut self, now: Monotonic) -> Vec<NodeId> {
         let pause = now.saturating_sub(std::mem::replace(&mut self.now, now));
-        self.longest_pause = self.longest_pause.max(pause);
+        (self.latest_pause, self.longest_pause) = (pause, self.longest_pause.max(pause));
         let (running_time, mut suspects) = (self.clock.advance(now), Vec::new());
         for (node, peer) in &mut self.peers {
             if std::mem::take(&mut peer.has_arrival) || peer.arrival.is_some() {
@@ -482,6 +485,10 @@ impl NodeState {
         self.review_speed();
         self.longest_pause = self.longest_pause * 3 / 4;
         self.tick_count += 1;
+        // The followers may be suspecting this node, and only a heartbeat ends their pre-votes.
+        if self.latest_pause >= self.timing.min_timeout {
+            self.tick_count = self.tick_count.next_multiple_of(HEARTBEAT_TICKS.into());
+        }
         self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;
         self.narrow_links_ticks = self.narrow_links_ticks.saturating_sub(1);

@@ -370,8 +370,9 @@ impl Raft {
         self.suspect_leader(origin.node, node_state);
         // A slow leader stays while it cannot tell that a quorum is faster, which this request shows.
         if let Some(leader) = self.get_leader().filter(|it| node_state.is_slow(*it))
-            && !node_state.is_demoted(origin.node)
-            && !node_state.is_demoted(self.core.node)
+            && let voters = [origin.node, self.core.node]
+            && !voters.iter().any(|voter| node_state.is_slow(*voter))
+            && !voters.iter().all(|voter| node_state.is_demoted(*voter))
         {
             self.suspect_leader(leader, node_state);
         }

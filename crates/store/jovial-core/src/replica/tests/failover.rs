@@ -89,7 +89,7 @@ fn suspect_nobody_after_own_pause() {
 fn tolerate_leader_that_stalls_regularly() {
     let mut cluster = Cluster::start_distant(&[1, 2, 3]);
     let term = cluster.get_status(1).term;
-    for stall_millis in [40].into_iter().chain([110, 180].into_iter().cycle().take(40)) {
+    for stall_millis in [60].into_iter().chain([110, 180].into_iter().cycle().take(40)) {
         cluster.paused = vec![1];
         cluster.run_for(stall_millis);
         cluster.paused.clear();
