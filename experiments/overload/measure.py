@@ -5,6 +5,7 @@
 
 Each scenario has a new store. `twice` and `ten-times` need `--peak`, in table writes a second,
 and are meant for one store CPU, like `starved`. The others need about 6, and 12 for the clients.
+`failover` runs at 70% of `--peak`. `starved-node` confines one node to `--starved-cpu`.
 """
 
 from __future__ import annotations
@@ -55,33 +56,35 @@ reads = { per_sec = 200, full_scan_fraction = 1.0, historical_fraction = 0.0, ta
 
 class Store:
     def __init__(
-        self, options: argparse.Namespace, stack: contextlib.ExitStack
+        self, options: argparse.Namespace, stack: contextlib.ExitStack, node_count: int
     ) -> None:
         self.options, self.stack = options, stack
         self.directory, markers = (
             Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))
             for parent in (options.work_dir, "/dev/shm")
         )
-        addresses = [f"127.0.0.1:{options.base_port + index}" for index in range(3)]
-        seeds = ",".join(addresses)
-        self.client_arguments = ["--store", seeds, "--tls-dir", "operator"]
+        ports = range(options.base_port, options.base_port + node_count)
+        self.addresses = [f"127.0.0.1:{port}" for port in ports]
+        self.seeds, self.markers = ",".join(self.addresses), markers
+        self.client_arguments = ["--store", self.seeds, "--tls-dir", "operator"]
         self.run_command("cert", "create-ca", "--ca-dir", "ca")
         for role in ("store", "operator"):
             arguments = ["--role", role, "--ca-dir", "ca", "--output-dir", role]
             self.run_command("cert", "issue", role, *arguments)
-        self.nodes = [
-            self.start_process(
-                options.store_cpus,
-                *("store", "--listen", address, "--join", seeds, "--tls-dir", "store"),
-                *("--data-dir", f"node-{index}", "--marker-dir", str(markers)),
-                *options.store_argument,
-            )
-            for index, address in enumerate(addresses)
-        ]
+        self.nodes = [self.start_node(index) for index in range(node_count)]
         time.sleep(1)
         self.run_command("init", *self.client_arguments)
-        for address in addresses:
+        for address in self.addresses:
             self.run_command("ready", address, *self.client_arguments)
+
+    def start_node(self, index: int) -> subprocess.Popen[bytes]:
+        return self.start_process(
+            self.options.store_cpus,
+            *("store", "--listen", self.addresses[index], "--join", self.seeds),
+            *("--tls-dir", "store", "--zone", f"zone-{index % 3}"),
+            *("--data-dir", f"node-{index}", "--marker-dir", str(self.markers)),
+            *self.options.store_argument,
+        )
 
     def start_process(self, cpus: str, *arguments: str) -> subprocess.Popen[bytes]:
         with (self.directory / f"{arguments[0]}.log").open("a") as log_file:
@@ -217,16 +220,93 @@ def measure_starvation(store: Store) -> str:
     )
 
 
+def describe_seconds(report: Report, **ranges: slice) -> str:
+    """Returns the worst p99 of the seconds in each of `ranges`."""
+    parts = (
+        f"{label}: "
+        + " ".join(
+            f"{name}={max(list_values(report, key)[seconds]):.0f}"
+            for name, seconds in ranges.items()
+        )
+        for label, key in (("commit", "commit_p99_ms"), ("visible", "p99_ms"))
+    )
+    return f"worst p99_ms of a second, {'; '.join(parts)}; {describe_outcome(report)}"
+
+
+def start_fault_run(store: Store, duration_secs: int) -> Callable[[], Report]:
+    """Starts `brief.toml`, and returns 4 s after its warm-up."""
+    workload = f"warmup_secs = 8\nduration_secs = {duration_secs}\n"
+    wait_for_report = store.start_benchmark("brief", workload + store.options.others)
+    time.sleep(12.2)
+    return wait_for_report
+
+
+def measure_starved_node(store: Store) -> str:
+    """Runs 20 busy loops on the only CPU of one node for 6 s."""
+    cpu = store.options.starved_cpu
+    command = ["taskset", "-acp", cpu, str(store.nodes[0].pid)]
+    subprocess.run(command, capture_output=True, check=True)
+    wait_for_report = start_fault_run(store, 16)
+    command = ["timeout", "6", "taskset", "-c", cpu, "sh", "-c", "while :; do :; done"]
+    for loop in [subprocess.Popen(command) for _ in range(20)]:
+        loop.wait()
+    return describe_seconds(
+        wait_for_report(),
+        before=slice(3),
+        onset=slice(3, 6),
+        later=slice(6, 10),
+        after=slice(10, None),
+    )
+
+
+def measure_zone_return(store: Store) -> str:
+    """Kills the nodes of one zone, and restarts them 5 s later."""
+    wait_for_report = start_fault_run(store, 24)
+    indexes = range(0, len(store.nodes), 3)
+    for index in indexes:
+        store.nodes[index].kill()
+    time.sleep(5)
+    for index in indexes:
+        store.nodes[index] = store.start_node(index)
+    return describe_seconds(
+        wait_for_report(), before=slice(3), killed=slice(3, 8), back=slice(8, None)
+    )
+
+
+def measure_failover(options: argparse.Namespace, settings: str) -> str:
+    """Kills the busiest node, and later freezes the busiest."""
+    faults = ", ".join(
+        f'{{ at_secs = {at_secs}, duration_secs = 3, action = "{action}", '
+        'role = "store", select = "busiest" }'
+        for at_secs, action in ((2, "kill"), (18, "pause"))
+    )
+    workload = f"warmup_secs = 8\nduration_secs = 27\nfaults = [{faults}]\n{settings}"
+    report = run_own_store(options, workload)
+    stalls = (
+        f"{fault['action']}={fault['longest_stall_ms']} return={fault['return_stall_ms']}"
+        for fault in report["faults"]
+    )
+    return f"longest commit, ms: {' '.join(stalls)}; {describe_outcome(report)}"
+
+
 def measure_reconnection(
     options: argparse.Namespace, fault: str, duration_secs: int
 ) -> str:
-    """Runs `brief.toml` on a store of the benchmark's own, which alone it can fault."""
+    report = run_own_store(
+        options,
+        f"warmup_secs = 3\nduration_secs = {duration_secs + 12}\n{options.others}\n"
+        f'faults = [{{ at_secs = 3, duration_secs = {duration_secs}, select = "all", {fault} }}]',
+    )
+    return (
+        f"time_to_current_secs={report['faults'][0]['time_to_current_secs']} "
+        f"violations={report['violations']} false_expirations={report['false_expirations']}"
+    )
+
+
+def run_own_store(options: argparse.Namespace, workload: str) -> Report:
+    """Runs `workload` on a store of the benchmark's own, which alone it can fault."""
     with tempfile.TemporaryDirectory(dir=options.work_dir) as directory:
-        Path(directory, "workload.toml").write_text(
-            f'name = "reconnect"\nwarmup_secs = 3\nduration_secs = {duration_secs + 12}\n'
-            f"{options.others}\n"
-            f'faults = [{{ at_secs = 3, duration_secs = {duration_secs}, select = "all", {fault} }}]'
-        )
+        Path(directory, "workload.toml").write_text(f'name = "faults"\n{workload}')
         command = [
             "taskset",
             "-c",
@@ -243,11 +323,8 @@ def measure_reconnection(
         ]
         command += ["--set=topology.tls=true", "--set=topology.store_nodes=3"]
         subprocess.run(command, cwd=directory, capture_output=True, check=True)
-        report = json.loads(Path(directory, "report.json").read_text())
-    return (
-        f"time_to_current_secs={report['faults'][0]['time_to_current_secs']} "
-        f"violations={report['violations']} false_expirations={report['false_expirations']}"
-    )
+        report: Report = json.loads(Path(directory, "report.json").read_text())
+    return report
 
 
 STORE_SCENARIOS: dict[str, Callable[[Store], str]] = {
@@ -256,11 +333,22 @@ STORE_SCENARIOS: dict[str, Callable[[Store], str]] = {
     "bulk": lambda store: measure_isolation(store, BULK_LOAD),
     "scans": lambda store: measure_isolation(store, SCANS),
     "starved": measure_starvation,
+    "starved-node": measure_starved_node,
+    "zone": measure_zone_return,
 }
-FAULTS = {
-    "cut-5": ('action = "partition", role = "client"', 5),
-    "cut-40": ('action = "partition", role = "client"', 40),
-    "restart": ('action = "kill", role = "store"', 2),
+CUT = 'action = "partition", role = "client"'
+FAULTS: dict[str, Callable[[argparse.Namespace], str]] = {
+    "cut-5": lambda options: measure_reconnection(options, CUT, 5),
+    "cut-40": lambda options: measure_reconnection(options, CUT, 40),
+    "restart": lambda options: measure_reconnection(
+        options, 'action = "kill", role = "store"', 2
+    ),
+    "failover": lambda options: measure_failover(
+        options, f"transactions.table_writes_per_sec = {0.7 * options.peak:.0f}"
+    ),
+    "failover-zones": lambda options: measure_failover(
+        options, "network = { round_trip_ms = 20, zone_count = 3 }"
+    ),
 }
 
 
@@ -272,6 +360,7 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="+", choices=[*STORE_SCENARIOS, *FAULTS])
     parser.add_argument("--store-cpus", default="0")
     parser.add_argument("--client-cpus", default="1-7")
+    parser.add_argument("--starved-cpu", default="0")
     parser.add_argument("--base-port", type=int, default=21000)
     parser.add_argument("--peak", type=float, default=math.nan)
     parser.add_argument(
@@ -282,10 +371,10 @@ def main() -> None:
     options = parser.parse_args()
     for name in options.scenarios:
         if name in FAULTS:
-            print(f"{name}: {measure_reconnection(options, *FAULTS[name])}", flush=True)
+            print(f"{name}: {FAULTS[name](options)}", flush=True)
             continue
         with contextlib.ExitStack() as stack:
-            store = Store(options, stack)
+            store = Store(options, stack, 18 if name == "zone" else 3)
             result = STORE_SCENARIOS[name](store)
             print(
                 f"{name}: {result} peak_mib={store.get_peak_memory_mib()}", flush=True
