@@ -1,5 +1,8 @@
 """Listing and dropping tenants."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from conftest import start_cluster, wait_until
 from test_security import secure_cluster, tenant_client
@@ -41,3 +44,24 @@ def test_limit_tenant_to_listing_itself(tenant_client: jovial.Client) -> None:
         tenant_client.list_tenants("other")
     with pytest.raises(jovial.DeniedError):
         tenant_client.drop_tenant("own")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the check for views is not atomic with the drop")
+def test_refuse_drop_or_concurrent_view_of_another_tenant() -> None:
+    with (
+        start_cluster() as cluster,
+        jovial.Client(cluster.sessions) as client,
+        ThreadPoolExecutor() as pool,
+    ):
+        for index in range(20):
+            tenant = f"gone{index}"
+            inputs = [f"{tenant}/table"]
+            client.create_collections(*inputs)
+            view = f"kept/view{index}"
+            creation = pool.submit(
+                client.create_view, view, cluster="c1", op="count", inputs=inputs
+            )
+            time.sleep(index * 0.002)
+            drop = pool.submit(client.drop_tenant, tenant)
+            errors = [creation.exception(), drop.exception()]
+            assert errors != [None, None]
