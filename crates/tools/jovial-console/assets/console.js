@@ -246,7 +246,7 @@ function createTopTable({ by, rows, total, missing_nodes: missingNodes }) {
 
 function createLookupTables({ tenant, top, match_count: matchCount, collections, explanation }) {
   const formatQuota = (count, suffix = "") => (count == null ? "none" : formatBytes(count) + suffix);
-  const formatStored = () => (tenant.stored_bytes == null ? "measured only with a quota" : formatBytes(tenant.stored_bytes));
+  const formatStored = () => (tenant.stored_bytes == null ? "not measured yet" : formatBytes(tenant.stored_bytes));
   const tables = [
     createTable([tenant], {
       Tenant: () => createLink(tenant.name),
