@@ -66,7 +66,18 @@ the interval changed only while the node has a spare CPU. Cells have the commit 
 | 0.5 / 0.5 | 3.3 / 8.2, 5.8 | 9.0 / 15, 8.1 | 17.5 / 35, 10.5 |
 | 0 / 0 | 3.6 / 13.8, 7.1 | 6.5 / 14, 9.7 | 14.4 / 25, 10.8 |
 
-The product has 0.75 / 1.5, which keeps the one ratio between the two intervals.
+The product has 0.75 / 1.5, which keeps the one ratio between the two intervals. At 100,000 it had 12.1 / 20 on 7.3 cores, in one run on another host.
+
+## Result
+
+| | Visible p50, ms | Visible p99 | Store cores |
+|---|---|---|---|
+| Before, with the product's log | 3.94, 4.13, 3.80 | 14.2, 13.6, 14.4 | 3.4, 3.4, 3.4 |
+| With the first two changes, on a second host | 2.81, 2.82, 2.89 | 6.1, 8.0, 6.5 | 4.5, 4.4, 4.6 |
+| `5c064884`, on a third, for 10 s | 2.92, 3.02, 3.00 | 6.2, 6.4, 6.2 | 4.5, 4.6, 4.5 |
+| Release 0.5.0, alternated with that | 3.72, 4.20, 3.32 | 7.9, 11.6, 6.4 | 4.6, 4.6, 4.7 |
+
+All three targets are missed. The first row is not alternated with the others, and a run of 20 s on a contended host had given it 4.9 to 5.7 cores.
 
 ## What stands in the way
 

@@ -100,6 +100,15 @@ At 300,000 table writes a second in memory, for 24 s, in three alternated pairs.
 The report omits the warm-up, in which the first run with the change had a commit of 1,185 ms. The medians also differed, by 4 to 16 ms, which the change does not obviously explain.
 The tenant alone, at its rate and with a round trip of 20 ms, did not reproduce the wait.
 
+## Fewer bytes
+
+Nothing was built. At 200,000 a second the disk took 570 MB/s, or 2.9 kB for each table write. The rows alone, twice on three nodes, are 2.55 kB, and 300,000 would need 1.8.
+
+| Term | By calculation |
+|---|---|
+| Padding, the tail copy and merges | They are within the other 0.35 kB. A record above 31.5 kB has no copy |
+| Compression | The rows are random bytes. Only a retraction repeats another row, which is rarely in the same memtable |
+
 ## Not kept
 
 | Switch | At 280,000 a second | Why not |
