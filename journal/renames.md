@@ -40,3 +40,11 @@ partitions, three moves and three killed leaders. Each result must be that of th
   table. The collection that had the name first now wins, and the lookup of dropped collections counts a name from its rename instead of the creation.
 - Name versions seemed to only rise. A forced recovery that loses a swap lowers them, and a handle from before it waited for the partition to catch up for ever.
 - The repeat of a commit with an idempotency key looked for losses by the names in its record, so it skipped a renamed table. It now checks the tenant's renamed tables too.
+
+## Open
+
+- Six swaps on three idle nodes of a development build took 62 to 478 ms, and a creation 21 to 37 ms. The times follow the phase of the 500 ms `REPORT_INTERVAL`:
+  `ControlLink::set_report` sends drops and imports at once, but does not count `renamed`. Adding that is untested.
+- The cost for the main job was not measured. Without a rename, it is one byte and one comparison for each read target, and one byte for each part of a commit.
+- On one intermediate commit, `commit_beside_a_slow_node_with_a_timeout_of_300_ms` failed at seed 6, with a wait of at least 5 s. It passed after a rebase, with no fix. The
+  simulator renames nothing, so the larger messages may only have changed the schedule. The cause was not found.
