@@ -17,7 +17,7 @@ mostly from one run before and one after on a busy machine. CPU figures are mill
 
 | Fault | Cause | Change | Before | After |
 |---|---|---|---|---|
-| The early seconds of 0.4 to 0.8 s | The balancer moves a partition off the voters' cell, one replica at a time. At each step the mirrors of one column switched to the new learner, which announced an empty partition, or stayed on the removed replica until it lagged by 700 ms | A feed is replaced only by a successor whose snapshot is current. Mirrors compare their feeds at each change of the topology, and a replica that is leaving serves no read | 431 to 872 ms in the seconds of a move, in five of six runs | 43 to 63 ms through three moves, on 7 cores. On 4, three of eight runs still had a second of 580 to 650 |
+| The early seconds of 0.4 to 0.8 s | The balancer moves a partition off the voters' cell, one replica at a time. At each step the mirrors of one column switched to the new learner, which announced an empty partition, or stayed on the removed replica until it lagged by 700 ms | A feed is replaced only by a successor whose snapshot is current. Mirrors compare their feeds at each change of the topology, and a replica that is leaving serves no read | A second of 351 to 872 ms in each of five runs on 4 cores | 43 to 63 ms through three moves, on 7 cores. On 4, which are saturated, the worst second of nine runs had 223 to 648 |
 | Probes for leaders outnumbered requests | Each reply that took 60 ms caused a probe of three replicas, up to every 15 ms for a partition. A probe that was itself late made the partition count as unavailable | The delay is three times the mean latency of replies, up to 400 ms, and an answer lasts as long | 2,700 probes and answers a second at a starved node, against 2,200 forwarded requests | 100 to 200 at a node that was starved worse |
 | Near nodes counted as distant | The lowest round trip rose by 1/1024 with each sample. That is 0.5% a second when idle, and 20% under load | The distance is the lowest sample of 60 to 120 s. The drifting minimum remains for timeouts and credits | 26% of the writes to links, in an earlier profile | Not measured by itself |
 
