@@ -40,7 +40,7 @@ The first version of the summaries cached each block that it summarized. Those b
 
 A partition's hold sets are shared and copied on write. Its checkpoint encodes all other state on the data thread, and the flush thread decodes that, adds the sets and encodes
 the whole. That wastes a decoding, but needs no knowledge of the format or its versions. A batch of lowest holds was sized by the holds that it would find. Its cost is
-the number of searches, which is ten times that with 2,000 owners, so it is now sized by those. An index from a collection to its holders would take 4 more bytes for each hold, and was not needed.
+the number of searches, which is ten times that with 2,000 owners, so it is now sized by those. An index from a collection to its holders would take 4 more bytes for each hold, and was not built.
 
 ## What gained nothing, or was not kept
 
@@ -58,6 +58,13 @@ At 97% of the cores, the rounds are as long as the CPU allows, so their upper li
 **Link-time optimization** gains about a tenth of the latency, and takes 396 s to build on 32 cores instead of 148. It is therefore not in the release profile. Three alternated runs at `9113d833`,
 with `CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`, had a visible p50 of 59, 56 and 54 ms against 114, 62 and 68, and a p99 of 145, 177 and 329 against 881, 341 and 331.
 The host disturbed the first run without it.
+
+## Result
+
+**The target is missed, and on 4 cores no gain was shown end to end.** Three runs at `5c064884`, which also has the gateways by column and the change to a large tenant's credits, had a visible p99 of
+759, 257 and 288 ms. The host disturbed the first. They did not alternate with `9113d833`, whose runs on another machine are above. Through the burst on 7 cores the p99 was 8,220 with failed calls in the disturbed run,
+and then 775 and 354. One run without those two changes had 3,056, at a commit p50 of 56. An idle node of 48 takes 39 millicores; the earlier 54 was from a busier machine. 30 million holds were not measured again,
+so the gain of the deferred checkpoints is unknown.
 
 ## What binds
 
