@@ -216,7 +216,11 @@ impl WriteRates {
                 let name = &tenant.name;
                 let message =
                     format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
-                return Err(Error::overloaded(message, delay));
+                // A pending write may have no effect, like the resend of a refused attempt, so it adds at most `BURST`.
+                let pending_secs = account.pending_bytes[purpose as usize] / account.rate;
+                let pending = Duration::try_from_secs_f64(pending_secs).unwrap_or_default();
+                let max_delay = delay.saturating_sub(pending).saturating_add(BURST);
+                return Err(Error::overloaded(message, delay.min(max_delay)));
             }
         }
         // A request id can be reused.

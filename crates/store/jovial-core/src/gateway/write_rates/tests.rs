@@ -133,6 +133,22 @@ fn share_one_write_rate_among_nodes() {
 }
 
 #[test]
+fn ask_for_an_early_retry_while_the_excess_is_only_pending() {
+    let get_retry_after = |node: &mut Node| {
+        let caller = (create_caller(2), false);
+        visit_rows(ORDERS, 1000, 1, |it| node.rates.admit_rows(NOW, &node.catalog, caller, &[it]))
+            .unwrap_err()
+            .retry_after
+    };
+    let mut node = Node::new(10);
+    assert!(node.admit_write(NOW, (create_caller(1), false), 1000));
+    assert_eq!(get_retry_after(&mut node), Some(BURST));
+    node.rates.release_rows(NOW, create_caller(1), false);
+    assert!(node.write_bytes(NOW, 1000));
+    assert_eq!(get_retry_after(&mut node), Some(Duration::from_secs(99)));
+}
+
+#[test]
 fn leave_whole_write_rate_to_only_busy_node_despite_duplicated_charges() {
     let shares = measure_shares_of_rate(&[1, 100_000], 1000, 2);
     assert!(shares[0] >= 99, "{shares:?}");
