@@ -169,22 +169,23 @@ in its 120 million operations, and no lease expired falsely.
 
 ## `brief.toml` on one machine
 
-At the same commit, at full size for 60 s, with TLS. The five nodes and all clients had 12 cores, **of which other programs took 3.2**. On 32 idle cores the same workload is about three times as fast: see
-[performance.md](../docs/performance.md#commit-latency).
+`jovial bench workloads/brief.toml --set duration_secs=20 --set trace_hops=true` ran once at `4685acfc`. The five nodes and all clients had 32 otherwise idle cores and one disk, without TLS.
+[performance.md](../docs/performance.md#commit-latency) has three nodes with TLS.
 
 | Commit to visible, p50 / p99 | Limit |
 |---|---|
-| 15.5 / 46 ms | About 1 ms: one sync, and four messages on loopback. The primitives add up to 0.35 cores, and the nodes took 2.4 |
+| 3.0 / 9.3 ms | About 1 ms: one sync, and four messages on loopback. The primitives add up to 0.35 cores, and the nodes took 6.6 |
 
 | Phase, in ms | p50 | p99 | Slowest |
 |---|---|---|---|
-| Client: schedule, reads, earlier attempts; credits | 0.2; 0.0 | 4.6; 0.9 | 1.7; 0.2 |
-| Client to gateway; its queue and credits | 1.3; 0.1 | 9.1; 2.3 | 7.2; 1.6 |
-| Gateway to leader; floor; leader's queue | 1.5; 1.4; 0.0 | 7.7; 6.5; 1.0 | 8.3; 3.8; 1.2 |
-| Replication; log sync; notice and apply; publication | 0.9; 3.6; 0.5; 0.0 | 3.8; 9.7; 4.3; 0.2 | 2.7; 8.4; 2.8; 0.1 |
-| Reply to gateway; to client | 0.6; 1.3 | 6.3; 7.5 | 5.0; 3.8 |
-| Acknowledged after | 13.5 | 40 | |
-| Seen by 50%, 90% and the last of its controllers after | 15.4, 17.8, 18.9 | 45, 52, 55 | |
+| Client: schedule, reads, earlier attempts; credits | 0.18; 0.02 | 0.79; 0.16 | 0.66; 0.04 |
+| Client to gateway; its queue and credits | 0.18; 0.01 | 1.22; 0.21 | 0.67; 0.10 |
+| Gateway to leader; floor; leader's queue | 0.16; 0.13; 0.02 | 1.38; 0.63; 0.27 | 1.01; 0.29; 0.15 |
+| Replication; log sync; notice and apply; publication | 0.12; 1.25; 0.06; 0.00 | 0.42; 2.54; 0.70; 0.09 | 0.30; 1.82; 0.35; 0.02 |
+| Reply to gateway; to client | 0.14; 0.23 | 1.37; 0.89 | 0.97; 1.02 |
+| Frontier: to 50%, 90% and the last of its controllers | 0.28; 0.31; 0.14 | 2.76; 4.05; 3.48 | 1.00; 3.32; 2.20 |
+| Acknowledged after | 2.7 | 7.8 | |
+| Seen by 50%, 90% and the last of its controllers after | 3.0, 3.4, 3.7 | 8.8, 10.5, 11.1 | |
 
-The nodes and the clients computed on 4.3 cores, sent on 0.7 and used the disk on 0.5. Three cores were idle, and 0.1 was stolen. No node, tenant or controller stood out among the slowest 1%.
-A quarter of those spanned several partitions, against 5% of all, and waited longest for their frames.
+The log's sync is the largest phase, with almost half of the median acknowledgement. The slowest 1% spend 6.5 of their 14 ms in the frontier phases.
+On 12 cores, of which other programs took 3.2, an earlier commit had 15.5 / 46 ms with TLS.
