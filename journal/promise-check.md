@@ -59,6 +59,11 @@ The first runs failed for these reasons. None was a fault of the store.
 Two checks follow the changelog. Metadata versions no longer count from 1, so each must have one predecessor and one successor. After `indeterminate`, all later lines of
 `jovial commit` are in doubt, and those that commit must be a prefix.
 
+## Results
+
+The release build of `4685acfc` passed at the first attempt, with TLS and a network delay: on 3 nodes with 95,000 commits and 844 faults, and on 12 with 81,000 and 954.
+The release differs from it by one change, to the retry-after of a write rate. [The run with a power loss](small-machines.md) was on separate machines, with the benchmark's checker and an earlier build.
+
 ## Not checked
 
 - Unsynced bytes at a power loss, and damaged or full disks. The nodes are processes of one machine, with their data in memory.
