@@ -13,7 +13,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: init
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args: [init, --timeout=5m]
           envFrom:
             - configMapRef: {name: jovial}

@@ -27,7 +27,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: relay
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args: [relay, "--listen=0.0.0.0:7399", "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}

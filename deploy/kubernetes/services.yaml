@@ -30,7 +30,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: session
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args: [session, "--listen=0.0.0.0:7500", "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
@@ -75,7 +75,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: controller-c1
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args: [controller, --cluster=c1, "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
@@ -115,7 +115,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: worker-c1
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args: [worker, --cluster=c1, "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}

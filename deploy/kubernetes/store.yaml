@@ -57,7 +57,7 @@ spec:
                 matchLabels: {app: jovial-store}
       containers:
         - name: store
-          image: jovial:0.6.0
+          image: jovial:0.7.0
           args:
             - store
             - --listen=0.0.0.0:7400

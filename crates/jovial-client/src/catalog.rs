@@ -6,13 +6,12 @@ use std::time::Duration;
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, CollectionPage,
     ControlRequest, ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, Quota,
-    RestoreStep, Topology, create_catalog_token, split_collection_name,
+    RestoreStep, create_catalog_token, split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{
-    ClusterVersion, CollectionId, CollectionKind, Epoch, Error, ErrorKind, GroupId, Result,
-    Timestamp,
+    CollectionId, CollectionKind, Epoch, Error, ErrorKind, GroupId, Result, Timestamp,
 };
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
@@ -178,16 +177,8 @@ impl Client {
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, [collection]))
     }
 
-    /// Denies writes to the sources `ids` to the `worker:CLUSTER` credentials of other clusters. It does
-    /// nothing before cluster version 6.
+    /// Denies writes to the sources `ids` to the `worker:CLUSTER` credentials of other clusters.
     pub async fn assign_sources(&self, ids: &[CollectionId], cluster: &str) -> Result<()> {
-        let is_supported =
-            |topology: &Topology| topology.get_cluster_version() >= ClusterVersion::V6;
-        if !is_supported(&self.router().get_topology())
-            && !is_supported(&self.get_topology().await?)
-        {
-            return Ok(());
-        }
         for batch in ids.chunks(BATCH_SIZE) {
             let (collections, cluster) = (batch.to_vec(), cluster.to_owned());
             self.change_catalog(CatalogMutation::AssignSources { collections, cluster }).await?;

@@ -13,8 +13,7 @@ use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{
-    ClusterVersion, CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result,
-    Timestamp,
+    CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
 };
 
 use crate::collection::group_by_partition;
@@ -256,17 +255,8 @@ impl Client {
 
     /// Returns the cluster's settings that differ from their defaults.
     pub async fn get_settings(&self) -> Result<Settings> {
-        let known_version = self.router().get_topology().get_cluster_version();
-        match self.query_catalog(CatalogRequest::GetSettings, self.get_deadline()).await {
-            Ok(response) => extract_response!(response, ControlResponse::Settings(it) => it),
-            // A cluster of version 5 refuses the request, and has no settings.
-            Err(error)
-                if error.kind == ErrorKind::Invalid && known_version < ClusterVersion::V6 =>
-            {
-                Ok(Settings::default())
-            }
-            Err(error) => Err(error),
-        }
+        let response = self.query_catalog(CatalogRequest::GetSettings, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::Settings(it) => it)
     }
 
     /// Changes the [`Setting`](crate::Setting) `key`, or with `None` restores its default. Needs an

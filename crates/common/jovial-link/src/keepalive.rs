@@ -18,8 +18,6 @@ const DEAD_INTERVAL_COUNT: u32 = 25;
 /// The state of one end of a connection.
 #[derive(Debug, Default)]
 pub struct Keepalive {
-    /// The longest that either end sends nothing, in intervals.
-    max_idle_count: u32,
     /// The ticks since the latest received byte.
     input_age: u32,
     /// The ticks since the first message that was sent after that byte.
@@ -35,12 +33,6 @@ pub struct Keepalive {
 }
 
 impl Keepalive {
-    /// Unless `allows_idling`, the other end sends and expects a frame in every interval.
-    pub fn new(allows_idling: bool) -> Self {
-        let max_idle_count = if allows_idling { IDLE_INTERVAL_COUNT } else { 1 };
-        Self { max_idle_count, ..Self::default() }
-    }
-
     /// Records received bytes. `has_message` is false if they are only keepalives. `frame_count` is the
     /// number of frames that this end has sent, and may wrap.
     pub fn record_input(&mut self, frame_count: u32, has_message: bool) {
@@ -57,8 +49,8 @@ impl Keepalive {
         self.output_age = if frame_count == self.frame_count { self.output_age + 1 } else { 0 };
         self.frame_count = frame_count;
         let should_send = self.count_at_message.take() == Some(frame_count)
-            || self.output_age >= self.max_idle_count
-            || self.max_idle_count == 1;
+            || self.output_age >= IDLE_INTERVAL_COUNT
+            || IDLE_INTERVAL_COUNT == 1;
         if should_send {
             (self.output_age, self.frame_count) = (0, frame_count.wrapping_add(1));
             self.answered_count = self.answered_count.wrapping_add(1);
@@ -69,7 +61,7 @@ impl Keepalive {
     /// Returns whether expected bytes are overdue.
     pub fn is_silent(&self) -> bool {
         self.unanswered_age > SILENT_INTERVAL_COUNT
-            || self.input_age >= self.max_idle_count + SILENT_INTERVAL_COUNT
+            || self.input_age >= IDLE_INTERVAL_COUNT + SILENT_INTERVAL_COUNT
     }
 
     /// Returns whether the connection should be closed.
@@ -84,8 +76,8 @@ mod tests {
 
     /// Runs two ends for 80 intervals. End `index` sends a message early in those that are multiples of
     /// `periods[index]`. Returns the number of keepalives from each.
-    fn count_keepalives(periods: [u32; 2], allows_idling: bool) -> [u32; 2] {
-        let mut ends = [(); 2].map(|()| Keepalive::new(allows_idling));
+    fn count_keepalives(periods: [u32; 2]) -> [u32; 2] {
+        let mut ends = [(); 2].map(|()| Keepalive::default());
         let (mut frame_counts, mut keepalive_counts) = ([0; 2], [0; 2]);
         for interval in 1..=80_u32 {
             for (index, is_tick) in [(0, false), (1, false), (1, true), (0, true)] {
@@ -106,18 +98,15 @@ mod tests {
 
     #[test]
     fn send_keepalives_only_in_place_of_an_answer_or_after_a_long_idle_time() {
-        assert_eq!(count_keepalives([1, 100], true), [0, 80]);
-        assert_eq!(count_keepalives([100, 100], true), [10, 10]);
-        assert_eq!(count_keepalives([100, 100], false), [80, 80]);
-        (0..400).for_each(|it| _ = count_keepalives([1 + it / 20, 1 + it % 20], true));
+        assert_eq!(count_keepalives([1, 100]), [0, 80]);
+        assert_eq!(count_keepalives([100, 100]), [10, 10]);
+        (0..400).for_each(|it| _ = count_keepalives([1 + it / 20, 1 + it % 20]));
     }
 
     #[test]
     fn find_silence_sooner_after_a_message() {
-        for (mut frame_count, allows_idling, expected_count) in
-            [(1, true, 4), (0, true, 11), (0, false, 4)]
-        {
-            let mut end = Keepalive::new(allows_idling);
+        for (mut frame_count, expected_count) in [(1, 4), (0, 11)] {
+            let mut end = Keepalive::default();
             let tick_count = (1..).find(|_| {
                 frame_count += u32::from(end.tick(frame_count));
                 end.is_silent()

@@ -12,10 +12,10 @@ pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
     /// The oldest version that this binary can send and store.
-    pub const OLDEST: Self = Self(5);
-    pub const V6: Self = Self(6);
+    pub const OLDEST: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The version that the Rust types have.
-    pub const LATEST: Self = Self::V6;
+    pub const LATEST: Self = Self::V7;
 
     /// Returns the version in the header of its log entries and checkpoints.
     pub const fn to_stored_version(self) -> u8 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jovial_proto::control::{GroupPlacement, Topology};
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{MIN_BULK_BYTES, Request};
-use jovial_types::{ClusterVersion, GroupId, NodeId};
+use jovial_types::{GroupId, NodeId};
 
 use super::replicas::{DISTANT_ROUND_TRIP, ReadDestination};
 use super::{Gateway, Router};
@@ -100,12 +100,7 @@ impl Router {
         };
         let distant = Vec::from_iter(others.iter().filter_map(describe_distant));
         let topology = self.get_topology();
-        let is_supported = topology.get_cluster_version() >= ClusterVersion::V6;
-        (is_supported && !distant.is_empty()).then_some(Zones {
-            topology,
-            near: near.node,
-            distant,
-        })
+        (!distant.is_empty()).then_some(Zones { topology, near: near.node, distant })
     }
 }
 

@@ -312,7 +312,7 @@ mod tests {
         let path = root.path().join("identity");
         let text = std::fs::read_to_string(&path).unwrap();
         for (from, to, expected) in
-            [("jovial 5", "jovial 9", "version"), ("a:1", "a:2", "checksum")]
+            [("jovial 6", "jovial 9", "version"), ("a:1", "a:2", "checksum")]
         {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             let error = format!("{:#}", directory.read_identity().unwrap_err());

@@ -21,7 +21,7 @@ use jovial_proto::control::{
     Topology, create_catalog_token,
 };
 use jovial_proto::{Rejection, Request, Response};
-use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
+use jovial_types::{ClusterVersion, Error, ErrorKind, GroupId, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -190,11 +190,19 @@ enum PeerRelease {
     Unreachable,
 }
 
-/// Fails if the node at `address` runs another release.
+/// Fails if the node at `address` runs an earlier release, at a cluster version that this one lacks.
 async fn probe_release(node: &Node, address: &str) -> Result<PeerRelease> {
     let timeout = node.seed_client.timeout;
     let client = AdminClient { timeout: 2 * timeout, ..node.seed_client.clone() };
-    match tokio::time::timeout(timeout, client.call(address, AdminRequest::Ping)).await {
+    match tokio::time::timeout(timeout, client.call(address, AdminRequest::GetNodeStatus)).await {
+        Ok(Ok(AdminResponse::NodeStatus(status)))
+            if status.cluster_version < ClusterVersion::OLDEST =>
+        {
+            Err(Error::invalid(format!(
+                "its upgrade needs `jovial upgrade finalize`: address={address}, release={}, cluster_version={}",
+                status.version, status.cluster_version
+            )))
+        }
         Ok(Ok(_)) => Ok(PeerRelease::Current),
         Ok(Err(error)) if error.kind == ErrorKind::Invalid => Err(error),
         Ok(Err(error)) if error.kind == ErrorKind::Unavailable => Ok(PeerRelease::Unreachable),

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use jovial_core::{Input, PeerMessage, PlaneKind};
 use jovial_link::{KEEPALIVE_INTERVAL, Keepalive, WriteClass};
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
-use jovial_types::{ClusterVersion, ErrorKind, NodeId};
+use jovial_types::{ErrorKind, NodeId};
 use rustc_hash::FxHashMap;
 use tokio::time::{Interval, MissedTickBehavior, timeout};
 
@@ -243,8 +243,7 @@ async fn serve_connection(
 ) {
     static NEXT_ID: AtomicU64 = AtomicU64::new(0);
     let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-    let keepalive =
-        Keepalive::new(connection.remote().version.max_cluster_version >= ClusterVersion::V6);
+    let keepalive = Keepalive::default();
     let (reader, sender) = connection.split(usize::MAX);
     let report = |change| mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
     report(LinkChange::Opened { id, sender: sender.clone(), is_outgoing });

@@ -449,3 +449,9 @@ fn replay_stored_version_4() {
     let file = include_bytes!("../control/golden/authority.v4");
     crate::control::replay_golden_steps(file, AuthorityState::apply_command);
 }
+
+#[test]
+fn replay_stored_version_5() {
+    let file = include_bytes!("../control/golden/authority.v5");
+    crate::control::replay_golden_steps(file, AuthorityState::apply_command);
+}

@@ -701,6 +701,12 @@ fn replay_stored_version_4() {
     crate::control::replay_golden_steps(file, CatalogState::apply_command);
 }
 
+#[test]
+fn replay_stored_version_5() {
+    let file = include_bytes!("../control/golden/catalog.v5");
+    crate::control::replay_golden_steps(file, CatalogState::apply_command);
+}
+
 /// Returns whether a restore of release 0.5.0 marks a collection of 0.4.0, and one of its own.
 fn mark_successors_across_upgrade() -> [bool; 2] {
     let mut state = CatalogState::default();

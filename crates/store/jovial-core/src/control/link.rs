@@ -189,9 +189,6 @@ impl ControlLink {
         traffic: Vec<(TenantId, Traffic)>,
         sizes: Option<TenantSizes>,
     ) {
-        if self.cluster_version < ClusterVersion::V6 {
-            return;
-        }
         if self.tenant_usage.add_traffic(&self.catalog, traffic, sizes.is_some()) {
             self.catalog_upstream.request_soon();
         }

@@ -16,6 +16,7 @@ pub(crate) static AUTHORITY_FORMAT: FormatHistory = FormatHistory::new(
         (3, include_str!("../../schemas/authority/3.toml")),
         (4, include_str!("../../schemas/authority/4.toml")),
         (5, include_str!("../../schemas/authority/5.toml")),
+        (6, include_str!("../../schemas/authority/6.toml")),
     ],
     &[],
 );
@@ -27,6 +28,7 @@ pub(crate) static CATALOG_FORMAT: FormatHistory = FormatHistory::new(
         (3, include_str!("../../schemas/catalog/3.toml")),
         (4, include_str!("../../schemas/catalog/4.toml")),
         (5, include_str!("../../schemas/catalog/5.toml")),
+        (6, include_str!("../../schemas/catalog/6.toml")),
     ],
     &[
         // No collection is renamed under stored version 4.
@@ -47,10 +49,12 @@ pub(crate) enum StoredVersion {
     V4 = 4,
     /// Cluster version 6.
     V5 = 5,
+    /// Cluster version 7.
+    V6 = 6,
 }
 
 impl StoredVersion {
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 }
 
 const _: () = assert!(StoredVersion::CURRENT as u8 == ClusterVersion::LATEST.to_stored_version());
@@ -104,6 +108,7 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
             Some([3, body @ ..]) => (StoredVersion::V3, body),
             Some([4, body @ ..]) => (StoredVersion::V4, body),
             Some([5, body @ ..]) => (StoredVersion::V5, body),
+            Some([6, body @ ..]) => (StoredVersion::V6, body),
             Some(_) => return None,
         };
         Some((version, Self::FORMAT.decode((Self::ROOTS[1], version as u32), body)?))

@@ -11,7 +11,8 @@ use serde::Serialize;
 /// Returns `magic`, the stored version and `value`, which is `root` in the schemas.
 ///
 /// Uses the latest version if `cluster_version` lacks a part of `value`. A gateway admits such a request
-/// only after the finalization, of which this node has not heard yet.
+/// only after the finalization, of which this node has not heard yet. Any other such value lacks a gate,
+/// so unit tests panic, and the tests of upgrades search the logs for the warning.
 pub(crate) fn encode_stored(
     (format, root): (&FormatHistory, &str),
     magic: &[u8],
@@ -23,6 +24,9 @@ pub(crate) fn encode_stored(
         format.encode((root, version.into()), &[magic, &[version]], value)
     };
     let encoded = encode(cluster_version.min(ClusterVersion::LATEST)).or_else(|error| {
+        if cfg!(test) {
+            panic!("a value is ahead of cluster_version={cluster_version}: root={root}: {error}");
+        }
         tracing::warn!(%cluster_version, root, %error, "storing a value ahead of the cluster version");
         encode(ClusterVersion::LATEST)
     });

@@ -24,6 +24,7 @@ static FORMAT: FormatHistory = FormatHistory::new(
         (3, include_str!("../../../schemas/partition/3.toml")),
         (4, include_str!("../../../schemas/partition/4.toml")),
         (5, include_str!("../../../schemas/partition/5.toml")),
+        (6, include_str!("../../../schemas/partition/6.toml")),
     ],
     &[
         ("Collection.stable_upper", FieldRule::Discardable),
@@ -54,8 +55,10 @@ pub enum Rules {
     /// Cluster version 5.
     Version4,
     /// Cluster version 6.
-    #[default]
     Version5,
+    /// Cluster version 7.
+    #[default]
+    Version6,
 }
 
 fn decode_entry(bytes: &[u8]) -> Option<Entry> {
@@ -124,6 +127,7 @@ impl Entry {
             3 => Rules::Version3,
             4 => Rules::Version4,
             5 => Rules::Version5,
+            6 => Rules::Version6,
             _ => return None,
         };
         Some(entry)

@@ -50,6 +50,11 @@ fn replay_version_4_entries_to_the_migrated_checkpoints() {
 }
 
 #[test]
+fn replay_version_5_entries_to_the_migrated_checkpoints() {
+    replay_golden_file(include_bytes!("version_5.bin"), Rules::Version5);
+}
+
+#[test]
 fn refuse_truncated_payloads_and_unknown_versions() {
     let PayloadValidator { is_command_valid, is_state_valid, .. } = PAYLOAD_VALIDATOR;
     let files: [&[u8]; 3] = [
