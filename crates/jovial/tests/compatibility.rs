@@ -228,6 +228,83 @@ fn check_features(node: &Node, tenant: &str, expected: &Value, backup: &str) {
     assert_eq!(node.read_keys(&[&format!("{tenant}/view"), "--key", "upgraded"]), ["upgraded"]);
 }
 
+/// Commits `line_count` lines through the named stream of `tenant`, which skips those that it has counted.
+fn commit_stream_lines(node: &Node, tenant: &str, line_count: usize) {
+    let table = format!("{tenant}/streamed");
+    let format_line = |index: usize| {
+        format!(
+            "{}\n",
+            json!({"writes": [{"table": table, "key": index.to_string(), "value": ""}]})
+        )
+    };
+    let input = String::from_iter((0..line_count).map(format_line));
+    let arguments = ["commit", "--stream", &format!("{tenant}/stream")];
+    node.run_with_input(&arguments, &input).expect_success();
+}
+
+/// Uses the features of cluster version 6 that store something, in the tenant `{prefix}-6`.
+/// Returns the values to expect.
+fn use_version_6_features(node: &Node, prefix: &str) -> Value {
+    let tenant = format!("{prefix}-6");
+    let [left, right, former, streamed] =
+        ["left", "right", "former", "streamed"].map(|name| format!("{tenant}/{name}"));
+    node.run_line(&format!("collection create {left} {right} {former} {streamed}"));
+    node.commit_rows(&[&left], "was-left");
+    node.commit_rows(&[&right], "was-right");
+    node.commit_rows(&[&former], "saved");
+    let savepoint = format!("savepoint create {tenant}/savepoint {former} --ttl 24h");
+    let since = node.run_line(&savepoint)[0]["since"].take();
+    let timestamp_before_swap = node.commit_rows(&[&former], "later");
+    node.run_line(&format!("view create {tenant}/view --cluster compute --op sum --input {left}"));
+    node.run_line(&format!("view replace {tenant}/view --op union --input {left} --input {right}"));
+    node.run(&["collection", "swap", &left, &right]);
+    node.run(&["collection", "rename", &former, &format!("{tenant}/renamed")]);
+    commit_stream_lines(node, &tenant, 2);
+    node.run_line(&format!("collection create {prefix}-erased/table"));
+    node.commit_rows(&[&format!("{prefix}-erased/table")], "erased");
+    node.run_line(&format!("tenant drop {prefix}-erased --wait"));
+    node.run(&["config", "set", "rebuild-delay", "1h"]);
+    check_version_6_contents(node, &tenant);
+    json!({"since": since, "timestamp_before_swap": timestamp_before_swap})
+}
+
+fn check_version_6_contents(node: &Node, tenant: &str) {
+    let read_keys = |name| node.read_keys(&[&format!("{tenant}/{name}")]);
+    assert_eq!(read_keys("left"), ["was-right"], "{tenant}");
+    assert_eq!(read_keys("right"), ["was-left"], "{tenant}");
+    assert_eq!(read_keys("view"), ["was-left", "was-right"], "{tenant}");
+    assert_eq!(read_keys("renamed"), ["later", "saved"], "{tenant}");
+    assert_eq!(read_keys("streamed"), ["0", "1"], "{tenant}");
+}
+
+fn check_version_6_features(node: &Node, prefix: &str, expected: &Value, directory: &Path) {
+    let tenant = format!("{prefix}-6");
+    check_version_6_contents(node, &tenant);
+    let since = expected["since"].to_string();
+    assert_eq!(node.read_keys(&[&format!("{tenant}/renamed"), "--at", &since]), ["saved"]);
+    assert_eq!(node.run(&["config", "get", "rebuild-delay"])["value"], "1h");
+
+    let restore = |backup: &str, copy: &str, options: &[&str]| {
+        let path = directory.join(backup);
+        let arguments = ["restore", path.to_str().unwrap(), "--tenant", &tenant, "--as", copy];
+        node.run(&[&arguments, options].concat());
+    };
+    for backup in ["backup", "continuous"] {
+        restore(backup, &format!("{tenant}-{backup}"), &[]);
+        check_version_6_contents(node, &format!("{tenant}-{backup}"));
+    }
+    let (earlier, at) =
+        (format!("{tenant}-earlier"), expected["timestamp_before_swap"].to_string());
+    restore("continuous", &earlier, &["--at", &at]);
+    assert_eq!(node.read_keys(&[&format!("{earlier}/left")]), ["was-left"]);
+    assert_eq!(node.read_keys(&[&format!("{earlier}/former")]), ["later", "saved"]);
+
+    commit_stream_lines(node, &tenant, 3);
+    let rows = node.run(&["read", &format!("{tenant}/streamed")])["rows"].take();
+    let counts = Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["count"].clone()));
+    assert_eq!(counts, [1, 1, 1], "{rows}");
+}
+
 /// Waits until the authority, the catalog and partitions 2 and 3 have all checkpointed after now.
 fn wait_for_checkpoints(node: &Node, directory: &Path) {
     let read_manifest = |group| std::fs::read(directory.join(format!("group-{group}.manifest")));
@@ -270,13 +347,19 @@ fn create_archive() {
     let rows = (0..2000).map(|key| format!("{}\n", json!({"key": key.to_string(), "value": "v"})));
     std::fs::write(get_path("rows"), rows.collect::<String>()).unwrap();
     let checksum = node.run(&["import", "acme/large", &get_path("rows")])["checksum"].take();
+    let continuous_backup =
+        Running::spawn(node.create_command(&["backup", &get_path("continuous"), "--continuous"]));
+    continuous_backup.read_line();
+    let checkpointed_6 = use_version_6_features(&node, FEATURE_TENANTS[0]);
     let (checkpointed, first_hold) = use_features(&node, FEATURE_TENANTS[0]);
     wait_for_checkpoints(&node, &directory.path().join("node/data"));
+    let logged_6 = use_version_6_features(&node, FEATURE_TENANTS[1]);
     let (logged, second_hold) = use_features(&node, FEATURE_TENANTS[1]);
     let epoch = node.run(&["elect", "controller/c1", "--lease", "1s"])["epoch"].take();
     let last_timestamp = node.commit_row("logged", 1);
     node.run(&["backup", &get_path("backup")]);
-    drop((node, services, first_hold, second_hold));
+    while continuous_backup.read_line()["upper"].as_u64() <= Some(last_timestamp) {}
+    drop((continuous_backup, node, services, first_hold, second_hold));
 
     let expected = json!({
         "history_timestamp": history_timestamp,
@@ -284,10 +367,11 @@ fn create_archive() {
         "checksum": checksum,
         "epoch": epoch,
         "features": {"checkpointed": checkpointed, "logged": logged},
+        "version_6_features": {"checkpointed": checkpointed_6, "logged": logged_6},
     });
     std::fs::write(get_path("expected.json"), expected.to_string()).unwrap();
     std::fs::create_dir_all(get_archive_directory()).unwrap();
-    run_tar("-czf", &archive, directory.path(), &["node", "backup", "expected.json"]);
+    run_tar("-czf", &archive, directory.path(), &["node", "backup", "continuous", "expected.json"]);
 }
 
 fn check_archive(archive: &Path) {
@@ -303,7 +387,7 @@ fn check_archive(archive: &Path) {
 
     assert_eq!(node.read_keys(&["acme/orders"]), ["flushed", "logged"]);
     let identity = std::fs::read_to_string(directory.path().join("node/identity")).unwrap();
-    assert!(identity.starts_with("jovial 5 "), "an earlier release would open the directory");
+    assert!(identity.starts_with("jovial 6 "), "an earlier release would open the directory");
     let history_timestamp = expected["history_timestamp"].to_string();
     let history = node.read_keys(&["acme/orders", "--at", &history_timestamp]);
     assert_eq!(history, ["flushed", "retracted"]);
@@ -335,15 +419,17 @@ fn check_archive(archive: &Path) {
         check_features(&node, tenant, expected, backup.to_str().unwrap());
     }
 
-    let change_setting = || node.run_with_input(&["config", "set", "balancer", "off"], "");
-    let message = change_setting().expect_error("invalid");
-    assert!(message.contains("jovial upgrade finalize"), "{message}");
+    for (prefix, expected) in expected["version_6_features"].as_object().into_iter().flatten() {
+        check_version_6_features(&node, prefix, expected, directory.path());
+    }
+
+    node.run(&["config", "set", "balancer", "off"]);
+    assert_eq!(node.run(&["upgrade", "status"])["cluster_version"], ClusterVersion::OLDEST.0);
     // A process of the previous version is an obstacle until its archived lease expires.
     if archive.file_name().unwrap().to_str().unwrap() >= "0.6.0" {
         wait_until("no obstacle", || node.run(&["upgrade", "status"])["obstacles"] == json!([]));
     }
     assert_eq!(node.run(&["upgrade", "finalize"])["cluster_version"], ClusterVersion::LATEST.0);
-    change_setting().expect_success();
     node.commit_row("finalized", 1);
     drop((services, node));
     let node = Node::start(EXECUTABLE, directory.path());

@@ -112,14 +112,20 @@ impl Upgrade {
         assert!(snapshot[0]["rows"][0]["value"] == value, "the large row is outdated");
     }
 
-    fn change_setting(&self) -> Finished {
-        self.run_command(EXECUTABLE, &["config", "set", "rebuild-delay", "1h"])
+    /// Requires that no node has stored a value of the latest version.
+    fn check_stored_versions(&self) {
+        for node in &self.store.cluster.nodes {
+            let log = std::fs::read_to_string(&node.spec.log).unwrap();
+            assert_eq!(
+                log.lines().find(|line| line.contains("ahead of the cluster version")),
+                None
+            );
+        }
     }
 
-    /// Requires that a feature of the latest version is refused, and that a backup works without it.
-    fn check_gated_feature(&self) {
-        let message = self.change_setting().expect_error("invalid");
-        assert!(message.contains("jovial upgrade finalize"), "{message}");
+    /// Requires that a setting and a backup work before the finalization.
+    fn check_operator_commands(&self) {
+        self.run_command(EXECUTABLE, &["config", "set", "rebuild-delay", "1h"]).expect_success();
         let directory = tempfile::tempdir().unwrap();
         self.run_command(EXECUTABLE, &["backup", directory.path().to_str().unwrap()])
             .expect_success();
@@ -186,9 +192,7 @@ async fn roll_forward_and_back_and_finalize() {
     for index in 0..NODE_COUNT {
         upgrade.replace_node(index, EXECUTABLE, Signal::SIGTERM).await;
         upgrade.move_collection();
-        if is_new_version {
-            upgrade.check_gated_feature();
-        }
+        upgrade.check_operator_commands();
     }
     if is_new_version {
         upgrade.expect_refusal(&format!("pid {} ", upgrade.store.cluster.services[0].pid()));
@@ -220,8 +224,8 @@ async fn roll_forward_and_back_and_finalize() {
         check_last_obstacles(&mut upgrade).await;
     }
     assert_eq!(upgrade.get_status()["cluster_version"], initial_version);
+    upgrade.check_stored_versions();
     upgrade.store.cluster.run(&["upgrade", "finalize"]);
-    upgrade.change_setting().expect_success();
 
     let status = upgrade.get_status();
     assert_eq!(status["cluster_version"], ClusterVersion::LATEST.0);
