@@ -267,6 +267,7 @@ impl Client {
                 catalog_version,
                 waits_for_drops,
                 metadata_at: Timestamp::MAX,
+                changes_after: None,
             };
             confirmations
                 .push(self.call_data(Call::new(partition, Effect::Query, deadline), request));
@@ -452,7 +453,7 @@ impl Client {
             let dropped = Vec::from_iter(
                 entries.iter().flatten().map(|it| self.shared.names.adopt(it, cache_version)),
             );
-            let descriptions = self.fetch_descriptions(&dropped, Timestamp::MAX).await?;
+            let descriptions = self.fetch_descriptions(&dropped, Timestamp::MAX, None).await?;
             for (collection, state) in dropped.into_iter().zip(descriptions) {
                 let name = collection.name().to_owned();
                 let named_since = collection.get_name_since();
@@ -650,7 +651,8 @@ impl Client {
         if collections.is_empty() {
             return Ok(Vec::new());
         }
-        let descriptions = Box::pin(self.fetch_descriptions(collections, metadata_at)).await?;
+        let descriptions =
+            Box::pin(self.fetch_descriptions(collections, metadata_at, None)).await?;
         let mut descriptions = require_all(collections, descriptions)?;
         for (collection, description) in collections.iter().zip(&mut descriptions) {
             collection.set_unversioned_since(description.unversioned_since);
@@ -663,10 +665,11 @@ impl Client {
     }
 
     /// Returns `None` for each of `collections` that no longer exists.
-    async fn fetch_descriptions(
+    pub(crate) async fn fetch_descriptions(
         &self,
         collections: &[Collection],
         metadata_at: Timestamp,
+        changes_after: Option<Timestamp>,
     ) -> Result<Vec<Option<CollectionDescription>>> {
         let deadline = self.get_deadline();
         let describe = |partition, indexes: Vec<usize>| async move {
@@ -682,6 +685,7 @@ impl Client {
                     catalog_version: 0,
                     waits_for_drops: false,
                     metadata_at,
+                    changes_after,
                 };
                 let response =
                     self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, ControlResponse, MAX_CATALOG_BATCH, SavepointEntry,
+    CatalogMutation, CatalogRequest, CollectionEntry, ControlResponse, MAX_CATALOG_BATCH,
+    SavepointEntry, list_scopes,
 };
+use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::ReadTime;
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 
@@ -28,6 +30,15 @@ pub struct Savepoint {
     pub remaining_ttl: Duration,
     /// A forced recovery may have lost an advance, the drop, or one of the collections.
     pub is_outdated: bool,
+    /// A continuous backup's has these in place of `collections`. See [`Client::create_scoped_savepoint`].
+    pub scopes: Vec<String>,
+}
+
+impl Savepoint {
+    /// Returns whether one of its `scopes` has the collection `name`.
+    pub fn has_in_scope(&self, name: &str) -> bool {
+        self.scopes.iter().any(|scope| list_scopes(name).contains(&scope.as_str()))
+    }
 }
 
 impl Client {
@@ -68,6 +79,7 @@ impl Client {
             ttl,
             remaining_ttl: ttl,
             is_outdated: false,
+            scopes: Vec::new(),
         };
         let (name, collections) = (name.to_owned(), distinct.iter().map(Collection::id).collect());
         let mutation =
@@ -82,6 +94,58 @@ impl Client {
             }
             result => result.map(|()| savepoint).map_err(mark_partial),
         }
+    }
+
+    /// Creates a savepoint on every collection in `scopes`, also on those that are created later. A scope
+    /// is empty for the whole store, `TENANT/` or `TENANT/NAME`. It keeps the history above `since` that
+    /// the store still has, and from now on that of the metadata, the retentions and the names.
+    ///
+    /// Needs an operator's credential and cluster version 7.
+    pub async fn create_scoped_savepoint(
+        &self,
+        name: &str,
+        scopes: Vec<String>,
+        since: Timestamp,
+        ttl: Duration,
+    ) -> Result<()> {
+        let name = name.to_owned();
+        self.change_catalog(CatalogMutation::CreateScopedSavepoint { name, scopes, since, ttl })
+            .await?;
+        self.wait_for_catalog_version(self.fetch_catalog_version().await?)
+            .await
+            .map_err(mark_partial)
+    }
+
+    async fn fetch_catalog_version(&self) -> Result<u64> {
+        let request = CatalogRequest::ResolveIds(Vec::new());
+        let response = self.query_catalog(request, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::Collections { version, .. } => version)
+    }
+
+    /// Returns the dropped collections that holds or savepoints keep, in order of id. Needs an operator's
+    /// credential and cluster version 7.
+    pub async fn list_dropped_entries(&self) -> Result<Vec<CollectionEntry>> {
+        let mut entries = Vec::<CollectionEntry>::new();
+        loop {
+            let after = entries.last().map(|entry| entry.id).unwrap_or_default();
+            let request = CatalogRequest::ListDroppedCollections { after };
+            let response = self.query_catalog(request, self.get_deadline()).await?;
+            let page = extract_response!(response, ControlResponse::CollectionPage(page) => page)?;
+            entries.extend(page.collections);
+            if !page.has_more {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Describes `collections`, or gives `None` for one that is deleted. With `changes_after`, which needs
+    /// cluster version 7, each has the changes above that timestamp which a scoped savepoint has kept.
+    pub async fn describe_changes(
+        &self,
+        collections: &[Collection],
+        changes_after: Option<Timestamp>,
+    ) -> Result<Vec<Option<CollectionDescription>>> {
+        Box::pin(self.fetch_descriptions(collections, Timestamp::MAX, changes_after)).await
     }
 
     /// Moves the savepoint forward to `time`, and restarts its time to live, which `ttl` replaces.
@@ -224,8 +288,8 @@ impl Client {
                 Some(by_id.get(id)?.with_history_version(Some(version)))
             }));
             let is_outdated = entry.is_outdated || collections.len() < entry.collections.len();
-            let SavepointEntry { name, since, ttl, remaining_ttl, .. } = entry;
-            Savepoint { name, since, collections, ttl, remaining_ttl, is_outdated }
+            let SavepointEntry { name, since, ttl, remaining_ttl, scopes, .. } = entry;
+            Savepoint { name, since, collections, ttl, remaining_ttl, is_outdated, scopes }
         };
         Ok(page.into_iter().map(resolve).collect())
     }

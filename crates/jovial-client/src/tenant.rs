@@ -6,7 +6,7 @@ use jovial_proto::control::{
 use jovial_types::{Error, ErrorKind, NodeId, Result, TenantId};
 
 use crate::Client;
-use crate::diagnosis::{HoldReport, join_values};
+use crate::diagnosis::{HoldReport, SavepointReport, join_values};
 use crate::transport::extract_response;
 
 /// How far the erasure of a dropped tenant is. It displays as a sentence for an operator.
@@ -15,6 +15,8 @@ pub enum ErasureProgress {
     /// Its collections still exist. These are leases with holds on them, or none if the partitions
     /// are about to delete them.
     Dropping(Vec<HoldReport>),
+    /// No lease holds its collections, but a continuous backup has yet to save them, under these savepoints.
+    AwaitingBackup(Vec<SavepointReport>),
     /// These live nodes may still have its rows on disk.
     Erasing(Vec<NodeId>),
     /// No live node has any of its rows, and its name is free.
@@ -39,6 +41,12 @@ impl std::fmt::Display for ErasureProgress {
                     "its erasure waits for holds, which `jovial lease revoke` ends: {holds}"
                 )
             }
+            Self::AwaitingBackup(savepoints) => write!(
+                formatter,
+                "its erasure waits until a continuous backup has saved the drop, or until `jovial \
+                 savepoint drop` leaves that backup a gap: {}",
+                join_values(savepoints)
+            ),
             Self::Erasing(nodes) if nodes.is_empty() => {
                 write!(formatter, "the catalog is confirming its erasure")
             }
@@ -103,7 +111,14 @@ impl Client {
                 };
                 // A partition may have deleted one of them meanwhile.
                 let is_deleted = holds.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound);
-                Ok(ErasureProgress::Dropping(if is_deleted { Vec::new() } else { holds? }))
+                let holds = if is_deleted { Vec::new() } else { holds? };
+                if !holds.is_empty() || collections.is_empty() {
+                    return Ok(ErasureProgress::Dropping(holds));
+                }
+                Ok(match self.report_collection_savepoints(&collections).await? {
+                    savepoints if savepoints.is_empty() => ErasureProgress::Dropping(holds),
+                    savepoints => ErasureProgress::AwaitingBackup(savepoints),
+                })
             }
             Some(TenantState::Active) => {
                 let message =

@@ -135,6 +135,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 catalog_version: 0,
                 waits_for_drops: false,
                 metadata_at: Timestamp::MAX,
+                changes_after: None,
             })
         }),
         ("list holds", MAX_TRANSACTION_COLLECTIONS, &|count, _| {

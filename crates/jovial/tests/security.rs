@@ -200,6 +200,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             catalog_version: 0,
             waits_for_drops: false,
             metadata_at: Timestamp::MAX,
+            changes_after: None,
         }),
         Request::Data(DataRequest::ListHolds {
             partition,

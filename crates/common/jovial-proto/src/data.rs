@@ -1,6 +1,7 @@
 //! Requests to partitions. Each goes to the partition's leader.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub enum DataRequest {
         /// Also waits for the decision of every transaction that uses a dropped collection.
         waits_for_drops: bool,
         metadata_at: Timestamp,
+        /// Asks for each `change_log` above this timestamp.
+        changes_after: Option<Timestamp>,
     },
     /// Returns `Holds`: a page of those on `collections`, or on every collection if it is empty.
     /// `after` is the `next` of the previous page.
@@ -370,6 +373,42 @@ pub struct CollectionDescription {
     pub closed: Timestamp,
     /// At or above the timestamp of every update.
     pub last_write: Timestamp,
+    /// `None` unless the request had `changes_after`, and the collection has changed above that or has an
+    /// off-timeline upper.
+    pub change_log: Option<Box<CollectionChangeLog>>,
+}
+
+/// What a collection had before, which is kept while a scoped savepoint holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionChangeLog {
+    /// A change at or below this timestamp may be missing, and so is any before cluster version 7.
+    pub complete_after: Timestamp,
+    /// Each with the timestamp of the change that replaced it, in that order.
+    pub entries: Vec<(Timestamp, ReplacedValue)>,
+    /// The current name.
+    pub name: Arc<str>,
+    /// The current upper of a source, if it is an offset or its append was ahead of the present.
+    pub off_timeline_upper: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplacedValue {
+    Metadata {
+        version: u64,
+        metadata: Bytes,
+    },
+    Retention(Duration),
+    /// A rename takes effect before its partition applies it, so `last` is the name's last timestamp.
+    Name {
+        name: Arc<str>,
+        last: Timestamp,
+    },
+    OffTimelineUpper(Option<Timestamp>),
+    /// An entry that has left [`CollectionDescription::revision_history`].
+    Revision {
+        start: Timestamp,
+        revision: u64,
+    },
 }
 
 impl CollectionDescription {

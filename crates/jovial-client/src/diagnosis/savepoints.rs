@@ -33,12 +33,16 @@ pub struct SavepointReport {
     pub history_versions: BTreeMap<String, u64>,
     /// See [`Savepoint::is_outdated`].
     pub is_outdated: bool,
+    /// See [`Savepoint::scopes`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scopes: Vec<String>,
 }
 
 impl SavepointReport {
     /// Describes `savepoint` at the timestamp `present`.
     pub fn new(savepoint: Savepoint, present: Timestamp) -> Self {
-        let Savepoint { name, since, collections, ttl, remaining_ttl, is_outdated } = savepoint;
+        let Savepoint { name, since, collections, ttl, remaining_ttl, is_outdated, scopes } =
+            savepoint;
         let sources = collections.iter().filter(|it| it.kind() == CollectionKind::Source);
         let versions =
             collections.iter().filter_map(|it| Some((it.to_string(), it.history_version()?)));
@@ -54,6 +58,7 @@ impl SavepointReport {
                 .or_else(|| Collection::combine_history_versions(&collections)),
             history_versions: versions.collect(),
             is_outdated,
+            scopes,
         }
     }
 }
@@ -86,8 +91,11 @@ impl Client {
             (result, _) => result?,
         };
         let ids = BTreeSet::from_iter(collections.iter().map(Collection::id));
-        savepoints
-            .retain(|it| ids.is_empty() || it.collections.iter().any(|it| ids.contains(&it.id())));
+        savepoints.retain(|savepoint| {
+            ids.is_empty()
+                || savepoint.collections.iter().any(|it| ids.contains(&it.id()))
+                || collections.iter().any(|it| savepoint.has_in_scope(it.name()))
+        });
         savepoints.sort_by_key(|savepoint| savepoint.since);
         self.describe_savepoints(savepoints).await
     }

@@ -73,6 +73,9 @@ pub enum CatalogRequest {
     DescribeTenant(String),
     /// Returns `Settings`.
     GetSettings,
+    /// Returns `CollectionPage`: the dropped collections that are still held and have ids above `after`,
+    /// in order of id.
+    ListDroppedCollections { after: CollectionId },
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -146,6 +149,9 @@ pub enum CatalogMutation {
     SwapCollections(Vec<CollectionId>),
     /// Returns `Done`. Sets the `cluster` of those of `collections` that are not dropped.
     AssignSources { collections: Vec<CollectionId>, cluster: String },
+    /// Returns `Done`. The fields are those of [`SavepointEntry`]. It holds whatever each partition still
+    /// has when that applies the version. An advance names no collections.
+    CreateScopedSavepoint { name: String, scopes: Vec<String>, since: Timestamp, ttl: Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +198,7 @@ impl CatalogMutation {
             | Self::DrainNode { .. }
             | Self::FinalizeUpgrade(_)
             | Self::ChangeSetting { .. }
+            | Self::CreateScopedSavepoint { .. }
             | Self::DropSavepoint { .. }
             | Self::DropTenant(_)
             | Self::RemoveNode { .. } => &[],
@@ -288,6 +295,14 @@ pub struct SavepointEntry {
     pub remaining_ttl: Duration,
     /// A forced recovery of the catalog may have lost an advance or the drop.
     pub is_outdated: bool,
+    /// A *scoped* savepoint has these in place of `collections`. It holds every collection that has one of
+    /// them among its [`list_scopes`], also one that is created later, or dropped with its tenant.
+    pub scopes: Vec<String>,
+}
+
+/// Returns the scopes that have the collection `name`: the empty one, `TENANT/` and `TENANT/NAME`.
+pub fn list_scopes(name: &str) -> [&str; 3] {
+    ["", &name[..name.find('/').map_or(0, |index| index + 1)], name]
 }
 
 /// Whether another collection may have had a collection's name.

@@ -75,12 +75,13 @@ async fn list_holders(client: &Client, names: &[String], output: Output) -> anyh
 }
 
 pub fn format_savepoint(report: &SavepointReport) -> [String; 6] {
+    let scope = report.scopes.first().map(|scope| format!("{scope}*"));
     [
-        report.collections.first().cloned().unwrap_or_default(),
+        scope.or_else(|| report.collections.first().cloned()).unwrap_or_default(),
         report.since.to_string(),
         format_duration(report.lag),
         "-".into(),
-        report.collections.len().to_string(),
+        if report.scopes.is_empty() { report.collections.len().to_string() } else { "-".into() },
         format!("savepoint {} (expires in {})", report.name, format_duration(report.remaining_ttl)),
     ]
 }

@@ -143,6 +143,9 @@ fn print_drop(name: &str, progress: &ErasureProgress, output: Output) -> std::io
     let mut record = json!({"name": name, "dropped": true, "erased": false});
     match progress {
         ErasureProgress::Dropping(holds) => record["holds"] = json!(holds),
+        ErasureProgress::AwaitingBackup(savepoints) => {
+            (record["holds"], record["savepoints"]) = (json!([]), json!(savepoints));
+        }
         ErasureProgress::Erasing(_) => {}
         ErasureProgress::Erased { unerased_nodes } => {
             record["erased"] = true.into();

@@ -78,7 +78,7 @@ impl Session {
 }
 
 fn to_api_savepoint(caller: &Caller, savepoint: Savepoint) -> api::Savepoint {
-    let Savepoint { name, since, mut collections, ttl, remaining_ttl, is_outdated } = savepoint;
+    let Savepoint { name, since, mut collections, ttl, remaining_ttl, is_outdated, .. } = savepoint;
     collections.retain(|collection| caller.authorize_collection(collection.name()).is_ok());
     api::Savepoint {
         name,

@@ -15,7 +15,7 @@ use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
 use super::balancer::Balancer;
 use super::health::ClusterHealth;
 use super::reports::CollectionReports;
-use super::savepoints::validate_savepoint;
+use super::savepoints::{validate_savepoint, validate_scopes};
 use super::state::{Action, Command, Maintenance};
 use super::tenants::ErasurePlanner;
 use super::usage::TrafficReports;
@@ -175,6 +175,7 @@ impl CatalogLeader {
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 // The time that has passed so far must not count against a new time to live.
                 if let CatalogMutation::CreateSavepoint { .. }
+                | CatalogMutation::CreateScopedSavepoint { .. }
                 | CatalogMutation::AdvanceSavepoint { .. } = mutation
                 {
                     self.age_savepoints(context);
@@ -554,6 +555,13 @@ fn answer_query(
             let limit = (*limit as usize).clamp(1, MAX_CATALOG_BATCH);
             create_page(view.version(), entries, limit, partitions)
         }
+        CatalogRequest::ListDroppedCollections { after } => {
+            let dropped = view.iter_tenant_dropped(None).filter(|it| !it.is_hidden);
+            let mut entries = Vec::from_iter(dropped.filter(|it| it.id > *after));
+            entries.sort_unstable_by_key(|entry| entry.id);
+            let partitions = reports.list_partitions_with_pending_drops(entries.iter().copied());
+            create_page(view.version(), entries.into_iter(), MAX_CATALOG_BATCH / 2, partitions)
+        }
         CatalogRequest::ListHiddenCollections { after } => {
             let entries = view.iter_hidden(after.as_deref().unwrap_or_default());
             let dropped = view.iter_tenant_dropped(None).filter(|it| it.is_hidden);
@@ -615,6 +623,7 @@ fn count_collections(mutation: &CatalogMutation) -> usize {
         | CatalogMutation::AdvanceSavepoint { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
         CatalogMutation::DropTenant(_)
+        | CatalogMutation::CreateScopedSavepoint { .. }
         | CatalogMutation::DropSavepoint { .. }
         | CatalogMutation::RenameCollection { .. }
         | CatalogMutation::SwapCollections(_) => 1,
@@ -703,6 +712,9 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             CatalogMutation::AssignSources { collections, cluster } => {
                 check_count(collections.len()).and(validate_name("cluster", cluster))
             }
+            CatalogMutation::CreateScopedSavepoint { name, scopes, ttl, .. } => {
+                validate_scopes(name, scopes).and(validate_savepoint(name, Some(*ttl)))
+            }
             CatalogMutation::DropSavepoint { name } => validate_savepoint(name, None),
             CatalogMutation::Restore { step: RestoreStep::Begin, .. } => Ok(()),
             CatalogMutation::Restore { .. } => {
@@ -765,6 +777,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         }
         CatalogRequest::ListTenants { .. }
         | CatalogRequest::ListHiddenCollections { .. }
+        | CatalogRequest::ListDroppedCollections { .. }
         | CatalogRequest::GetClusterStatus
         | CatalogRequest::GetSettings
         | CatalogRequest::ListEvents { .. } => Ok(()),

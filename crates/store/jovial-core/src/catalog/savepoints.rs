@@ -4,10 +4,13 @@
 //! A client creates or advances one under an exact hold at the new timestamp, and only once every
 //! source has passed that timestamp. So no later append can leave a gap there.
 //!
+//! A *scoped* one names no collections, and reaches the partitions as `ScopedSinces`.
+//!
 //! They age by the leaders' monotonic clocks, so a step of a wall clock or an outage expires none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
@@ -19,12 +22,14 @@ use serde::{Deserialize, Serialize};
 
 use super::CatalogState;
 use super::state::Change;
+use crate::partition::ScopedSinces;
 
 const MAX_SAVEPOINTS: usize = 16_384;
 /// The most collections of all savepoints together.
 const MAX_SAVEPOINT_COLLECTIONS: usize = 1 << 20;
 /// The savepoints whose names start with one `TENANT/` get one part in this many of both limits.
 const TENANT_SHARE_DIVISOR: usize = 16;
+const MAX_SCOPE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Savepoints(BTreeMap<String, SavepointEntry>);
@@ -43,6 +48,25 @@ impl Savepoints {
         let start = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
         let savepoints = self.0.range::<str, _>((start, Bound::Unbounded));
         savepoints.map(|(_, it)| it).take_while(move |it| it.name.starts_with(prefix))
+    }
+
+    fn check_name_is_free(&self, name: &str) -> Result<()> {
+        if self.0.contains_key(name) {
+            let message = format!("savepoint exists: name={name:?}");
+            return Err(Error::new(ErrorKind::AlreadyExists, message));
+        }
+        Ok(())
+    }
+
+    fn compute_scoped_sinces(&self) -> ScopedSinces {
+        let mut sinces = BTreeMap::<_, Timestamp>::new();
+        for SavepointEntry { scopes, since, .. } in self.0.values() {
+            for scope in scopes {
+                let lowest = sinces.entry(scope.as_str().into()).or_insert(*since);
+                *lowest = (*lowest).min(*since);
+            }
+        }
+        ScopedSinces(sinces)
     }
 
     fn check_capacity(&self, name: &str, added_count: usize) -> Result<()> {
@@ -75,12 +99,12 @@ impl Savepoints {
     }
 
     /// Removes `ids` from every savepoint. Drops those that become empty, and those whose names
-    /// start with `prefix`.
+    /// start with `prefix`. Keeps the scoped ones, since a backup has yet to save what they hold.
     pub fn remove_collections(&mut self, prefix: &str, ids: &BTreeSet<CollectionId>) {
-        self.0.retain(|name, SavepointEntry { collections, history_versions, .. }| {
+        self.0.retain(|name, SavepointEntry { collections, history_versions, scopes, .. }| {
             let pairs = collections.iter().copied().zip(history_versions.iter().copied());
             (*collections, *history_versions) = pairs.filter(|(id, _)| !ids.contains(id)).unzip();
-            !collections.is_empty() && !name.starts_with(prefix)
+            !scopes.is_empty() || (!collections.is_empty() && !name.starts_with(prefix))
         });
     }
 
@@ -104,9 +128,38 @@ pub(super) fn validate_savepoint(name: &str, ttl: Option<Duration>) -> Result<()
     }
 }
 
+pub(super) fn validate_scopes(name: &str, scopes: &[String]) -> Result<()> {
+    if name.contains('/') || !(1..=MAX_SCOPE_COUNT).contains(&scopes.len()) {
+        return Err(Error::invalid(format!(
+            "a scoped savepoint has a name without a slash, and 1 to {MAX_SCOPE_COUNT} scopes: \
+             scope_count={}",
+            scopes.len()
+        )));
+    }
+    scopes.iter().filter(|scope| !scope.is_empty()).try_for_each(|scope| {
+        match scope.split_once('/') {
+            Some((tenant, "")) => validate_name("tenant", tenant),
+            _ => split_collection_name(scope).map(drop),
+        }
+    })
+}
+
 fn create_missing_error(name: &str) -> Error {
     let message = format!("savepoint does not exist or has expired: name={name:?}");
     Error::new(ErrorKind::NotFound, message)
+}
+
+fn build_empty_savepoint(name: &str, since: Timestamp, ttl: Duration) -> SavepointEntry {
+    SavepointEntry {
+        name: name.to_owned(),
+        collections: Vec::new(),
+        history_versions: Vec::new(),
+        since,
+        ttl,
+        remaining_ttl: ttl,
+        is_outdated: false,
+        scopes: Vec::new(),
+    }
 }
 
 impl CatalogState {
@@ -118,10 +171,7 @@ impl CatalogState {
         since: Timestamp,
         ttl: Duration,
     ) -> Result<Change> {
-        if self.savepoints.0.contains_key(name) {
-            let message = format!("savepoint exists: name={name:?}");
-            return Err(Error::new(ErrorKind::AlreadyExists, message));
-        }
+        self.savepoints.check_name_is_free(name)?;
         if collections.is_empty()
             || !collections.is_sorted_by(|left, right| left < right)
             || collections.len() != history_versions.len()
@@ -134,19 +184,31 @@ impl CatalogState {
             )));
         }
         collections.iter().try_for_each(|id| self.check_savepoint_collection(name, *id))?;
-        self.savepoints.check_capacity(name, collections.len())?;
-        let savepoint = SavepointEntry {
-            name: name.to_owned(),
+        self.insert_savepoint(SavepointEntry {
             collections: collections.to_vec(),
             history_versions: history_versions.to_vec(),
-            since,
-            ttl,
-            remaining_ttl: ttl,
-            is_outdated: false,
-        };
-        self.savepoints.0.insert(name.to_owned(), savepoint);
+            ..build_empty_savepoint(name, since, ttl)
+        })
+    }
+
+    pub(super) fn create_scoped_savepoint(
+        &mut self,
+        name: &str,
+        scopes: &[String],
+        since: Timestamp,
+        ttl: Duration,
+    ) -> Result<Change> {
+        self.savepoints.check_name_is_free(name)?;
+        let scopes = scopes.to_vec();
+        self.insert_savepoint(SavepointEntry { scopes, ..build_empty_savepoint(name, since, ttl) })
+    }
+
+    fn insert_savepoint(&mut self, savepoint: SavepointEntry) -> Result<Change> {
+        let SavepointEntry { name, collections, since, ttl, .. } = savepoint.clone();
+        self.savepoints.check_capacity(&name, collections.len())?;
         let message = format!("created savepoint {name:?}: since={since}, ttl={ttl:?}");
-        Ok(self.plan_savepoint_sinces(collections, vec![message]))
+        self.savepoints.0.insert(name, savepoint);
+        Ok(self.plan_savepoint_sinces(&collections, vec![message]))
     }
 
     /// The error does not name the collection, which the caller may not be allowed to see.
@@ -185,7 +247,8 @@ impl CatalogState {
         }
         savepoint.ttl = ttl.unwrap_or(savepoint.ttl);
         (savepoint.since, savepoint.remaining_ttl) = (since, savepoint.ttl);
-        savepoint.is_outdated = false;
+        // The owner of a scoped one must learn that collections may be missing, so it creates it again.
+        savepoint.is_outdated &= !savepoint.scopes.is_empty();
         Ok(self.plan_savepoint_sinces(collections, Vec::new()))
     }
 
@@ -208,7 +271,7 @@ impl CatalogState {
         self.plan_savepoint_sinces(&collections, messages)
     }
 
-    /// Brings the `savepoint_since` of `collections` in line with the savepoints.
+    /// Brings the `savepoint_since` of `collections`, and the scoped sinces, in line with the savepoints.
     fn plan_savepoint_sinces(&self, collections: &[CollectionId], messages: Vec<String>) -> Change {
         let mut sinces = BTreeMap::from_iter(collections.iter().map(|id| (*id, None::<Timestamp>)));
         for SavepointEntry { collections, since, .. } in self.savepoints.0.values() {
@@ -230,6 +293,10 @@ impl CatalogState {
             (entry.savepoint_since != savepoint_since)
                 .then(|| CollectionEntry { savepoint_since, ..entry.clone() })
         }));
+        let scoped_sinces = self.savepoints.compute_scoped_sinces();
+        if scoped_sinces != *self.view.scoped_sinces().cloned().unwrap_or_default() {
+            change.delta.scoped_sinces = Some(Arc::new(scoped_sinces));
+        }
         change.events.extend(messages.into_iter().map(|message| (EventKind::Savepoint, message)));
         change
     }
@@ -241,13 +308,8 @@ mod tests {
 
     fn build_savepoints(names: impl Iterator<Item = String>, collection_count: u32) -> Savepoints {
         let build_entry = |name: String| SavepointEntry {
-            name,
             collections: (0..collection_count).map(CollectionId).collect(),
-            history_versions: Vec::new(),
-            since: Timestamp::MIN,
-            ttl: Duration::MAX,
-            remaining_ttl: Duration::MAX,
-            is_outdated: false,
+            ..build_empty_savepoint(&name, Timestamp::MIN, Duration::MAX)
         };
         Savepoints(names.map(|name| (name.clone(), build_entry(name))).collect())
     }

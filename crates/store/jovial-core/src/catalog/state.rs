@@ -464,6 +464,9 @@ impl CatalogState {
             CatalogMutation::AdvanceSavepoint { name, collections, since, ttl } => {
                 self.advance_savepoint(name, collections, *since, *ttl)
             }
+            CatalogMutation::CreateScopedSavepoint { name, scopes, since, ttl } => {
+                self.create_scoped_savepoint(name, scopes, *since, *ttl)
+            }
             CatalogMutation::DropSavepoint { name } => self.drop_savepoint(name),
             CatalogMutation::AssignSources { collections, cluster } => {
                 Ok(self.plan_assignment(collections, cluster))
@@ -531,6 +534,7 @@ impl CatalogState {
             | CatalogMutation::FinalizeUpgrade(_)
             | CatalogMutation::ChangeSetting { .. }
             | CatalogMutation::AdvanceSavepoint { .. }
+            | CatalogMutation::CreateScopedSavepoint { .. }
             | CatalogMutation::DropSavepoint { .. }
             | CatalogMutation::AssignSources { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,

@@ -9,6 +9,7 @@ use jovial_types::{CollectionId, GroupId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::ErasureMark;
+use crate::partition::ScopedSinces;
 
 /// The entries that changed between two versions of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub struct CatalogDelta {
     pub removed_tenants: Vec<TenantId>,
     /// `None` if it is unchanged, or there has been none.
     pub erasure: Option<ErasureMark>,
+    /// `None` if they are unchanged, or there has been no scoped savepoint.
+    pub scoped_sinces: Option<Arc<ScopedSinces>>,
 }
 
 impl CatalogDelta {
@@ -44,6 +47,7 @@ impl CatalogDelta {
             + self.collections.len()
             + self.removed_collections.len()
             + self.removed_tenants.len()
+            + self.scoped_sinces.as_ref().map_or(0, |it| 1 + it.0.len())
     }
 }
 
@@ -66,6 +70,7 @@ pub struct CatalogView {
     /// The tenants that are not `Active`.
     dropped_tenants: BTreeSet<TenantId>,
     erasure: Option<ErasureMark>,
+    scoped_sinces: Option<Arc<ScopedSinces>>,
     collections: BTreeMap<CollectionId, CollectionEntry>,
     /// The collections that are neither dropped nor hidden.
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
@@ -142,6 +147,11 @@ impl CatalogView {
     /// Returns the latest erasure that the catalog has demanded.
     pub fn erasure(&self) -> ErasureMark {
         self.erasure.unwrap_or_default()
+    }
+
+    /// Returns `None` before the first scoped savepoint.
+    pub fn scoped_sinces(&self) -> Option<&Arc<ScopedSinces>> {
+        self.scoped_sinces.as_ref()
     }
 
     /// Also returns a dropped collection, until it is removed.
@@ -267,6 +277,7 @@ impl CatalogView {
             recovery_version: self.recovery_version,
             removed_tenants: Vec::new(),
             erasure: self.erasure,
+            scoped_sinces: self.scoped_sinces.clone(),
         }
     }
 
@@ -294,6 +305,7 @@ impl CatalogView {
             self.dropped_tenants.remove(&tenant.id);
         }
         self.erasure = delta.erasure.or(self.erasure);
+        self.scoped_sinces = delta.scoped_sinces.clone().or(self.scoped_sinces.take());
         if delta.is_snapshot() {
             self.load_collections(&delta.collections);
             return true;

@@ -414,8 +414,15 @@ impl DataPlane {
                 catalog_version,
                 waits_for_drops,
                 metadata_at,
+                changes_after,
             } => {
-                let query = DescriptionQuery { caller, collections, waits_for_drops, metadata_at };
+                let query = DescriptionQuery {
+                    caller,
+                    collections,
+                    waits_for_drops,
+                    metadata_at,
+                    changes_after,
+                };
                 self.get_leader(partition)?.catalog_sync.describe_at(catalog_version, query);
             }
             DataRequest::ListHolds { partition, collections, after } => {

@@ -135,6 +135,7 @@ mod tests {
             catalog_version: 0,
             waits_for_drops: false,
             metadata_at: jovial_types::Timestamp::MAX,
+            changes_after: None,
         };
         let fill_share = |connection_key| {
             let byte_count = estimate_data_memory(&request, 100);

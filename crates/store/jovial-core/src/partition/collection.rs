@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_proto::control::Naming;
+use jovial_proto::data::ReplacedValue;
 use jovial_types::{
     CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::change_log::ChangeLog;
 use super::metadata_history::MetadataVersion;
 
 /// History versions are exact in JSON.
@@ -81,6 +83,7 @@ pub struct Collection {
     pub revision_history: Vec<(Timestamp, u64)>,
     /// From the catalog.
     pub naming: Option<Arc<Naming>>,
+    pub change_log: ChangeLog,
 }
 
 /// A move of a collection to `destination`.
@@ -128,6 +131,7 @@ impl Collection {
             opener: None,
             revision_history: Vec::new(),
             naming: None,
+            change_log: ChangeLog::default(),
         }
     }
 
@@ -169,14 +173,19 @@ impl Collection {
         if stamp <= confirmed { self.source_upper } else { earlier_upper }
     }
 
-    /// Records that the contents follow `revision` from `start` on.
-    pub(super) fn record_revision(&mut self, start: Timestamp, revision: u64) {
-        match self.revision_history.len() {
-            0 => self.revision_history.push((Timestamp::MIN, self.revision)),
-            MAX_REVISION_HISTORY => _ = self.revision_history.remove(0),
-            _ => {}
+    /// Records that the contents follow `revision` from `start` on. Returns the entry that this evicts.
+    pub(super) fn record_revision(
+        &mut self,
+        start: Timestamp,
+        revision: u64,
+    ) -> Option<ReplacedValue> {
+        if self.revision_history.is_empty() {
+            self.revision_history.push((Timestamp::MIN, self.revision));
         }
         self.revision_history.push((start, revision));
+        let is_full = self.revision_history.len() > MAX_REVISION_HISTORY;
+        let (start, revision) = is_full.then(|| self.revision_history.remove(0))?;
+        Some(ReplacedValue::Revision { start, revision })
     }
 
     pub fn add_gap(&mut self, start: Timestamp, end: Timestamp) {

@@ -142,6 +142,8 @@ pub enum Command {
     /// Applies each member as a `Mutate`, or as an `AdmitDowngrade` if it has no mutation. All are deferrable.
     MutateEach(Vec<(Attempt, Option<Mutation>)>),
     AdvanceListedSinces(SinceBatch),
+    /// Precedes the `ApplyCatalog` of the version that it is from.
+    SetScopedSinces(super::ScopedSinces),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

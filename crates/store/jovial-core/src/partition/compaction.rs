@@ -34,12 +34,15 @@ pub(super) struct CollectionIndex {
     /// The collections for which a higher since may free space, and those that lag the most.
     pub active: FxHashSet<CollectionId>,
     pub dropped: BTreeSet<CollectionId>,
+    /// At least the collections whose change log has entries.
+    pub logged: FxHashSet<CollectionId>,
 }
 
 impl CollectionIndex {
     pub fn add_collection(&mut self, id: CollectionId, state: &Collection) {
         self.active.extend(state.has_garbage().then_some(id));
         self.dropped.extend(state.is_dropped().then_some(id));
+        self.logged.extend((state.change_log.byte_count() > 0).then_some(id));
     }
 
     pub fn remove_collection(&mut self, id: CollectionId) {
@@ -87,6 +90,7 @@ fn list_new_holds(command: &Command) -> Vec<(CollectionId, Timestamp)> {
         | Command::RefuseVote { .. }
         | Command::BeginCheckedTerm { .. }
         | Command::UpdateLosses(_)
+        | Command::SetScopedSinces(_)
         | Command::AdvanceListedSinces(_) => Vec::new(),
     }
 }
@@ -225,6 +229,7 @@ impl Partition {
 
     fn end_round(&mut self, effects: &mut Vec<Effect>) {
         self.fail_overdue_handovers(effects);
+        self.truncate_change_logs();
         effects.push(Effect::SincesAdvanced);
     }
 
@@ -240,7 +245,8 @@ impl Partition {
         let mut longest_lag = (Duration::ZERO, None);
         for (id, lowest_hold) in lowest_holds {
             let Some(state) = self.collections.get_mut(&id) else { continue };
-            let lowest_hold = lowest_hold.into_iter().chain(state.savepoint_since).min();
+            let savepoint_since = self.scoped_sinces.find_savepoint_since(state);
+            let lowest_hold = lowest_hold.into_iter().chain(savepoint_since).min();
             if state.export.is_some() || self.imports.contains_key(&id) {
                 continue;
             }

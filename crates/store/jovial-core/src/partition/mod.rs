@@ -6,6 +6,7 @@
 //! table, so no update is ever added below an upper.
 
 mod attempts;
+mod change_log;
 mod collection;
 mod collection_table;
 mod command;
@@ -39,6 +40,7 @@ use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, LeaseId, Rows
 use serde::{Deserialize, Serialize};
 
 use self::attempts::AttemptTable;
+pub use self::change_log::ScopedSinces;
 pub use self::collection::{Collection, Export};
 pub use self::collection_table::CollectionTable;
 pub use self::command::{
@@ -112,6 +114,8 @@ pub struct Partition {
     /// For each forced recovery, the range `start..end` of the commit timestamps that it may have lost.
     lost_intervals: Vec<(Timestamp, Timestamp)>,
     loss_check: LossCheck,
+    /// From the catalog.
+    scoped_sinces: ScopedSinces,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     #[serde(skip)]
@@ -192,6 +196,7 @@ impl Partition {
             }
             Command::BeginCheckedTerm { term } => self.begin_checked_term(*term, effects),
             Command::UpdateLosses(update) => self.update_losses(update, effects),
+            Command::SetScopedSinces(sinces) => self.scoped_sinces.clone_from(sinces),
             Command::Barrier => {}
         }
         Applied::Done
@@ -356,6 +361,7 @@ impl Partition {
         cluster_id: u64,
         collections: &[CollectionId],
         metadata_at: Timestamp,
+        changes_after: Option<Timestamp>,
     ) -> Vec<Option<CollectionDescription>> {
         let mut byte_count = 0;
         let fits = |collection: &&CollectionId| {
@@ -363,6 +369,7 @@ impl Partition {
             let state = self.collections.get(*collection);
             byte_count += state.map_or(0, |it| it.metadata.len() + size_of_val(&it.gaps[..]));
             byte_count += state.map_or(0, |it| size_of_val(&it.revision_history[..]));
+            byte_count += changes_after.and(state).map_or(0, |it| it.change_log.byte_count());
             let earlier = self.metadata_history.find_version(**collection, metadata_at);
             byte_count += earlier.map_or(0, |it| it.metadata.len());
             is_below_limit
@@ -396,12 +403,13 @@ impl Partition {
                 undecided: undecided
                     .map(|transaction| (transaction.id().lease, transaction.participants.clone())),
                 lowest_hold,
-                savepoint_since: state.savepoint_since,
+                savepoint_since: self.scoped_sinces.find_savepoint_since(state),
                 created_at: state.created_at,
                 dropped_at: state.dropped_at,
                 metadata_changed_at: metadata.changed_at,
                 closed: self.closed,
                 last_write: state.last_write,
+                change_log: changes_after.and_then(|after| state.describe_changes(after)),
             })
         };
         collections.iter().zip(lowest_holds).map(describe).collect()

@@ -151,9 +151,8 @@ impl Partition {
             Mutation::SetMetadata { collection, expected_version, metadata, name_version } => {
                 self.get_live(*collection)?.check_name_version(*collection, *name_version)?;
                 self.check_metadata_version(*collection, *expected_version)?;
-                let replaced = self.collections[collection].get_metadata_version();
                 if rules >= Rules::Version2 {
-                    self.metadata_history.add_version(*collection, stamp, replaced);
+                    self.record_replaced_metadata(*collection, stamp);
                 }
                 let state = self.get_checked_mut(*collection);
                 state.metadata_version = state.get_next_version(state.metadata_version);
@@ -320,11 +319,12 @@ impl Partition {
         }
         let (stamp, confirmed, rules) = (self.closed, self.confirmed, self.rules);
         let state = self.get_checked_mut(source);
+        let (replaced_upper, mut evicted_revision) = (state.get_off_timeline_upper(), None);
         state.is_derived = append.is_derived;
         state.writer = Some((append.generation, lease));
         if let Some(revision) = append.revision.filter(|it| *it != state.revision) {
             if rules >= Rules::Version5 {
-                state.record_revision(current_upper, revision);
+                evicted_revision = state.record_revision(current_upper, revision);
             }
             state.revision = revision;
         }
@@ -344,6 +344,10 @@ impl Partition {
         }
         if state.has_garbage() {
             self.index.active.insert(source);
+        }
+        self.log_append(source, replaced_upper);
+        if let Some(evicted) = evicted_revision {
+            self.log_change(source, evicted);
         }
         effects.push(Effect::Appended(source));
         Ok(())
@@ -388,7 +392,7 @@ impl Partition {
             // A dropped collection is readable while it is held, and a long read takes a hold.
             if state.is_dropped()
                 && self.closed >= self.deletions_deferred_until
-                && state.savepoint_since.is_none()
+                && self.scoped_sinces.find_savepoint_since(state).is_none()
                 && self.holds.find_lowest(&[collection])[0].is_none()
             {
                 self.get_live(collection)?;

@@ -41,7 +41,8 @@ impl Partition {
         }
         // A caller may have a metadata version of the collection that had the name.
         if state.naming.as_ref().is_some_and(|it| it.is_reused && it.pending_name.is_none()) {
-            self.metadata_history.add_version(id, stamp, state.get_metadata_version());
+            self.record_replaced_metadata(id, stamp);
+            let state = self.collections.get_mut(&id).expect("the collection exists");
             state.metadata_version = state.get_next_version(state.metadata_version).max(stamp.0);
             state.metadata_changed_at = stamp;
         }

@@ -195,6 +195,7 @@ impl Partition {
         if self.rules >= Rules::Version2 && self.collections[&collection].export != export {
             self.end_move(collection, effects);
         }
+        self.log_placement(collection, placement);
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
         state.savepoint_since = placement.savepoint_since;

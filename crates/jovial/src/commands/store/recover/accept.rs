@@ -100,6 +100,9 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
 /// does not name them.
 async fn list_saved_dropped_collections(client: &Client) -> Result<Vec<CollectionEntry>> {
     let savepoints = client.list_savepoints("").await?;
+    if savepoints.iter().any(|savepoint| !savepoint.scopes.is_empty()) {
+        return Ok(client.list_dropped_entries().await?);
+    }
     let collections = savepoints.iter().flat_map(|savepoint| &savepoint.collections);
     let ids = Vec::from_iter(BTreeSet::from_iter(collections.map(Collection::id)));
     let entries = client.get_catalog_entries(&ids).await?;

@@ -1,6 +1,7 @@
 //! Logs the catalog's changes to a partition, and reports what the partition has finished.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use jovial_proto::control::CollectionEntry;
 use jovial_types::{CollectionId, GroupId, Timestamp};
@@ -10,7 +11,9 @@ use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
 use crate::control::{CatalogChanges, CollectionReport};
-use crate::partition::{Command, Export, MergeCursor, Partition, Placement, PlacementRole};
+use crate::partition::{
+    Command, Export, MergeCursor, Partition, Placement, PlacementRole, ScopedSinces,
+};
 use crate::replica::GroupStatus;
 
 fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placement> {
@@ -64,6 +67,8 @@ pub struct CatalogSync {
     fenced_version: u64,
     /// The partition's applied state has every change of placement that is in its log or will be.
     is_state_current: bool,
+    /// Those that were last submitted.
+    scoped_sinces: Option<Arc<ScopedSinces>>,
 }
 
 impl CatalogSync {
@@ -95,7 +100,13 @@ impl CatalogSync {
             (self.version, self.removed, self.is_state_current) = (None, BTreeMap::new(), false);
             0
         } else {
+            let has_new_sinces = self.submit_scoped_sinces(partition, catalog, proposals);
             self.submit_changes(id, partition, catalog, changes, proposals);
+            if has_new_sinces {
+                // It keeps a later leader with an older view from undoing them.
+                let (version, placements) = (catalog.version(), Vec::new());
+                proposals.submit_after_floor(Command::ApplyCatalog { version, placements });
+            }
             catalog.version()
         };
         for (_, query) in self.waiting.extract_if(.., |(version, ..)| *version <= submitted_version)
@@ -103,6 +114,26 @@ impl CatalogSync {
             proposals.rounds.request_sinces(partition, &query.collections);
             proposals.submit_barrier(Responder::Descriptions(query));
         }
+    }
+
+    /// Returns whether the catalog's scoped savepoints have changed.
+    fn submit_scoped_sinces(
+        &mut self,
+        partition: &Partition,
+        catalog: &CatalogView,
+        proposals: &mut Proposals,
+    ) -> bool {
+        let sinces = match catalog.scoped_sinces() {
+            Some(sinces) => sinces.clone(),
+            // A forced recovery of the catalog has lost the first one.
+            None if !partition.scoped_sinces().0.is_empty() => Arc::default(),
+            None => return false,
+        };
+        let is_changed = self.scoped_sinces.replace(sinces.clone()).is_none_or(|it| it != sinces);
+        if is_changed {
+            proposals.submit_after_floor(Command::SetScopedSinces(ScopedSinces::clone(&sinces)));
+        }
+        is_changed
     }
 
     fn submit_changes(

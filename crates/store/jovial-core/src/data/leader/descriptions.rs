@@ -25,6 +25,7 @@ pub struct DescriptionQuery {
     pub collections: Vec<CollectionId>,
     pub waits_for_drops: bool,
     pub metadata_at: Timestamp,
+    pub changes_after: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -32,6 +33,7 @@ struct WaitingQuery {
     caller: Caller,
     collections: Vec<CollectionId>,
     metadata_at: Timestamp,
+    changes_after: Option<Timestamp>,
     undecided: Vec<(TransactionId, CollectionId)>,
     deadline: Monotonic,
 }
@@ -42,7 +44,8 @@ pub struct WaitingDescriptions(Vec<WaitingQuery>);
 
 impl WaitingDescriptions {
     pub fn add_query(&mut self, now: Monotonic, partition: &Partition, query: DescriptionQuery) {
-        let DescriptionQuery { caller, collections, waits_for_drops, metadata_at } = query;
+        let DescriptionQuery { caller, collections, waits_for_drops, metadata_at, changes_after } =
+            query;
         let list_writers = |&table: &CollectionId| {
             partition.iter_undecided_writers(table).map(move |id| (id, table))
         };
@@ -54,6 +57,7 @@ impl WaitingDescriptions {
             caller,
             collections,
             metadata_at,
+            changes_after,
             undecided,
             deadline: now + DECISION_TIMEOUT,
         });
@@ -77,7 +81,7 @@ impl WaitingDescriptions {
             }
             while query.undecided.pop_if(|(id, _)| !partition.undecided().contains_key(id)).is_some() {}
             let Some((id, table)) = query.undecided.last() else {
-                let response = DataResponse::Descriptions(partition.describe_collections(context.cluster_id, &query.collections, query.metadata_at));
+                let response = DataResponse::Descriptions(partition.describe_collections(context.cluster_id, &query.collections, query.metadata_at, query.changes_after));
                 let reply = Outgoing::Reply(query.caller, Ok(response));
                 context.outbox.send_when_published(context.now, partition.closed(), reply);
                 return false;

@@ -245,9 +245,11 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
         catalog_version: 0,
         waits_for_drops: false,
         metadata_at: Timestamp::MAX,
+        changes_after: None,
     });
     let Ok(DataRequest::Describe { collections, .. }) = request else { panic!("{request:?}") };
-    let descriptions = fixture.partition.describe_collections(1, &collections, Timestamp::MAX);
+    let descriptions =
+        fixture.partition.describe_collections(1, &collections, Timestamp::MAX, None);
     assert!(matches!(&descriptions[..], [None, None, Some(own)] if own.lowest_hold.is_some()));
 }
 

@@ -256,7 +256,10 @@ fn end_descriptions_and_listings_at_their_limits() {
         100,
         Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata, name_version: 0 },
     );
-    assert_eq!(fixture.partition.describe_collections(1, &[TABLE; 4096], Timestamp::MAX).len(), 16);
+    assert_eq!(
+        fixture.partition.describe_collections(1, &[TABLE; 4096], Timestamp::MAX, None).len(),
+        16
+    );
     for hold in 0..20 {
         let sinces = [(TABLE, Timestamp(50))].into_iter().collect();
         fixture.mutate(101 + hold, Mutation::AcquireHolds { hold, sinces, is_exact: true });

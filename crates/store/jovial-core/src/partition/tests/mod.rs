@@ -12,6 +12,7 @@ use super::*;
 use crate::Monotonic;
 use crate::transaction::{Coordinator, RecoveryTimer};
 
+mod change_log;
 mod history;
 mod losses;
 mod moves;
@@ -115,7 +116,7 @@ impl Fixture {
     }
 
     fn describe(&self, collection: CollectionId) -> Option<CollectionDescription> {
-        self.partition.describe_collections(1, &[collection], Timestamp::MAX).remove(0)
+        self.partition.describe_collections(1, &[collection], Timestamp::MAX, None).remove(0)
     }
 
     fn get_frontiers(&self, collection: CollectionId) -> (u64, u64) {
