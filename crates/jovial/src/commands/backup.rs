@@ -1,15 +1,17 @@
 //! Commands that copy data: `backup`, `restore`, `import`, `export` and `checksum`.
 
+use std::fs::Permissions;
 use std::ops::ControlFlow;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jovial_backup::{
-    Backup, BackupLocation, BackupSummary, ContinuousBackup, ContinuousOptions, Scope,
-    compute_collection_checksum, compute_file_checksum, create_backup, export_collection,
-    import_file, restore_backup, run_continuous_backup,
+    Backup, BackupLocation, BackupSummary, ContinuousBackup, ContinuousOptions, Progress, Scope,
+    Uncovered, compute_collection_checksum, compute_file_checksum, create_backup,
+    export_collection, import_file, restore_backup, run_continuous_backup,
 };
 use jovial_client::{Client, Error, ErrorKind, Lease, ReadTime, Timestamp};
 use jovial_services::CancellationToken;
@@ -17,12 +19,12 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use super::client::{
-    apply_history_version, build_lease_options, parse_timestamp, resolve_collections_at,
-    run_with_client,
+    apply_history_version, build_lease_options, connect_and_run, parse_timestamp,
+    resolve_collections_at, run_with_client,
 };
 use crate::options::GlobalOptions;
 use crate::output::{Output, escape_control_characters};
-use crate::runtime::{block_on, catch_server_signals};
+use crate::runtime::{block_on, block_on_with_worker, catch_server_signals, catch_stop_signals};
 
 /// Short, because the next restore waits until this one's lease has ended.
 const RESTORE_LEASE_DURATION: Duration = Duration::from_secs(4);
@@ -54,7 +56,7 @@ pub struct BackupArguments {
     /// Delete what is not needed to restore this far back [default: keep everything]
     #[arg(long, value_name = "DURATION", requires = "continuous")]
     retention: Option<humantime::Duration>,
-    /// How long the store keeps its history while the backup is down or stalled [default: 10m]
+    /// How long the store keeps its history while the backup is down or behind [default: 10m]
     #[arg(long, value_name = "DURATION", requires = "continuous")]
     max_hold: Option<humantime::Duration>,
 }
@@ -195,8 +197,13 @@ impl BackupArguments {
                 drop(guard);
             });
         }
-        let print_upper = |upper: Timestamp| {
-            output.print(&json!({"upper": upper}), format_args!("backed up below {upper}"))?;
+        let print_upper = |progress: Progress| {
+            let mut text = format!("backed up below {}", progress.upper);
+            for Uncovered { start, end, cause, .. } in &progress.uncovered {
+                let cause = escape_control_characters(cause);
+                text += &format!("\n  except from {start} to {end}, because {cause}");
+            }
+            output.print(&progress, text)?;
             Ok(ControlFlow::Continue(()))
         };
         run_continuous_backup(client, &location, &options, &shutdown, print_upper).await
@@ -213,7 +220,11 @@ impl RestoreArguments {
     /// Also returns the temporary directory of a backup that is extracted from a continuous one.
     async fn open_backup(&self, scope: Scope<'_>) -> Result<(Backup, Option<TempDir>)> {
         if let Some(continuous) = ContinuousBackup::find(&self.directory).await? {
-            let directory = TempDir::with_prefix("jovial-restore-");
+            let mut builder = tempfile::Builder::new();
+            let directory = builder
+                .prefix("jovial-restore-")
+                .permissions(Permissions::from_mode(0o700))
+                .tempdir();
             let directory = directory.context("cannot create a directory under TMPDIR")?;
             let backup = continuous.extract_backup(self.at, scope, directory.path()).await?;
             return Ok((backup, Some(directory)));
@@ -230,28 +241,39 @@ impl RestoreArguments {
         Ok((backup, None))
     }
 
+    /// A signal ends it through the destructor that deletes the extracted rows.
     fn run(self, options: &GlobalOptions) -> Result<()> {
+        block_on_with_worker(async {
+            let stop = catch_stop_signals()?;
+            tokio::select! {
+                result = Box::pin(self.restore(options)) => result,
+                () = stop => {
+                    let message = "the restore was stopped by a signal. Repeat it to resume";
+                    Err(Error::new(ErrorKind::Indeterminate, message).into())
+                }
+            }
+        })
+    }
+
+    async fn restore(&self, options: &GlobalOptions) -> Result<()> {
         let scope = self.tenant.as_deref().map(Scope::Tenant);
         let scope =
             scope.or(self.collection.as_deref().map(Scope::Collection)).unwrap_or(Scope::Store);
-        let (backup, _directory) = block_on(async {
-            let (mut backup, directory) = self.open_backup(scope).await?;
-            let new_name = self.new_name.as_deref();
-            match scope {
-                Scope::Store => {}
-                Scope::Tenant(name) => backup.select_tenant(name, new_name.unwrap_or(name))?,
-                Scope::Collection(name) => {
-                    backup.select_collection(name, new_name.unwrap_or(name))?
-                }
-            }
-            backup.verify_rows().await.map(|()| (backup, directory))
-        })?;
+        let (mut backup, _directory) = self.open_backup(scope).await?;
+        let new_name = self.new_name.as_deref();
+        match scope {
+            Scope::Store => {}
+            Scope::Tenant(name) => backup.select_tenant(name, new_name.unwrap_or(name))?,
+            Scope::Collection(name) => backup.select_collection(name, new_name.unwrap_or(name))?,
+        }
+        backup.verify_rows().await?;
         if self.verify_only {
             return print_summary(options.output(), "verified", &backup);
         }
-        run_with_client(options, async |client| {
+        connect_and_run(options, async |client| {
             restore_backup(&open_restore_lease(client).await?, &backup).await
-        })?;
+        })
+        .await?;
         print_summary(options.output(), "restored and verified", &backup)
     }
 }

@@ -4,6 +4,9 @@
 mod common;
 
 mod faulty_store;
+mod outages;
+mod random;
+mod restores;
 mod s3;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,13 +17,15 @@ use std::time::Duration;
 
 use common::{Running, TIMEOUT, TestCluster, run_command, wait_until};
 use jovial_backup::{
-    BackupLocation, ContinuousBackup, ContinuousOptions, Scope, run_continuous_backup,
+    BackupLocation, BackupSummary, ContinuousBackup, ContinuousOptions, Scope,
+    run_continuous_backup,
 };
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, ErrorKind, Lease, LeaseOptions, OwnerKind, ReadTarget,
     ReadTime, Timestamp,
 };
 use jovial_cluster::Signal;
+use jovial_proto::control::MAX_CATALOG_BATCH;
 use jovial_services::{CancellationToken, ExternalWorkload, begin_replacement};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -201,11 +206,36 @@ async fn restore_catalog_metadata_and_sources_as_of_timestamp() {
 /// Kills `backup`, and ends its lease, as a long outage does.
 async fn kill_backup(backup: Running, client: &Client) {
     drop(backup);
+    revoke_holders(client).await;
+}
+
+async fn revoke_holders(client: &Client) {
     let leases =
         BTreeSet::from_iter(client.list_holds(&[]).await.unwrap().into_iter().map(|it| it.lease));
     for lease in leases {
         client.revoke_lease(lease).await.unwrap();
     }
+}
+
+/// Changes more entries than the catalog's feed returns.
+async fn overflow_change_feed(client: &Client) {
+    let specs =
+        Vec::from_iter((0..512).map(|index| CollectionSpec::source(format!("filler/{index}"))));
+    let ids =
+        Vec::from_iter(client.ensure_collections(&specs).await.unwrap().iter().map(|it| it.id()));
+    for index in 0..=MAX_CATALOG_BATCH / ids.len() {
+        client.assign_sources(&ids, &index.to_string()).await.unwrap();
+    }
+}
+
+async fn extract_backup(
+    location: &BackupLocation,
+    timestamp: Option<Timestamp>,
+    scope: Scope<'_>,
+) -> anyhow::Result<BackupSummary> {
+    let (backup, directory) =
+        (ContinuousBackup::open(location).await?.unwrap(), tempfile::tempdir()?);
+    Ok(backup.extract_backup(timestamp, scope, directory.path()).await?.summarize())
 }
 
 fn get_since(cluster: &TestCluster, name: &str) -> u64 {
@@ -217,8 +247,10 @@ async fn cover_an_outage_that_outlasts_the_lease_and_the_retention() {
     let cluster = TestCluster::start(1);
     let (location, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
     cluster.run(&["collection", "create", "t/a", "t/dropped", "--retention", "0s"]);
-    let backup = start_backup(&cluster, &location);
-    wait_until("a savepoint", || !cluster.run(&["savepoint", "list"]).is_empty());
+    // The other tenant shows when the store has compacted.
+    let arguments = ["backup", &location, "--continuous", "--tenant", "t"];
+    let backup = cluster.spawn(&arguments);
+    wait_for_coverage(&backup, 0);
     kill_backup(backup, lease.client()).await;
     cluster.commit_row("t/dropped", "row", "");
     let commits = ["first", "second"].map(|key| cluster.commit_row("t/a", key, ""));
@@ -226,7 +258,7 @@ async fn cover_an_outage_that_outlasts_the_lease_and_the_retention() {
     cluster.run(&["collection", "create", "other/unheld", "--retention", "0s"]);
     let last = cluster.commit_row("other/unheld", "row", "");
     wait_until("compaction", || get_since(&cluster, "other/unheld") > last);
-    wait_for_coverage(&start_backup(&cluster, &location), last);
+    wait_for_coverage(&cluster.spawn(&arguments), last);
 
     restore_tenant(&cluster, &location, commits[0], "copy").expect_success();
     assert_eq!(
@@ -319,6 +351,14 @@ fn refuse_damaged_or_missing_objects_and_other_contents() {
         verify().expect_error("not_found");
         std::fs::write(path, intact).unwrap();
     }
+    // The newest segment is needed only for its own timestamps.
+    let newest = list_files(format!("{location}/segments"))
+        .into_iter()
+        .rfind(|it| !it.to_string_lossy().contains('#'));
+    std::fs::write(newest.unwrap(), "damaged").unwrap();
+    let message = verify().expect_error("invalid");
+    let last = message.rsplit_once("a timestamp up to ").unwrap().1.trim();
+    cluster.run(&["restore", &location, "--verify-only", "--at", last]);
     let occupied = cluster.directory().display().to_string();
     let message =
         cluster.run_with_input(&["backup", &occupied, "--continuous"], "").expect_error("invalid");
@@ -369,6 +409,11 @@ async fn write_bases_and_delete_what_retention_does_not_need() {
             }
         }
     }
+
+    // The latest timestamp needs only the latest base.
+    let expected = extract_backup(&location, None, Scope::Store).await.unwrap().row_count;
+    std::fs::write(&list_files(format!("{path}/bases"))[0], "damaged").unwrap();
+    assert_eq!(extract_backup(&location, None, Scope::Store).await.unwrap().row_count, expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -442,13 +487,15 @@ async fn restore_idempotency_keys_and_sources_off_the_timeline_into_a_successor(
 fn refuse_only_the_interval_that_a_forced_recovery_lost() {
     let mut cluster = TestCluster::start(3);
     let location = get_path(&cluster, "backup");
-    cluster.run(&["collection", "create", "t/a"]);
+    cluster.run(&["collection", "create", "t/a", "u/a", "u/b"]);
+    cluster.commit_row("u/a", "a", "");
     let backup = start_backup(&cluster, &location);
     let kept = cluster.commit_row("t/a", "kept", "");
     cluster.wait_for_first_node();
     cluster.nodes[0].kill();
     cluster.run(&["collection", "create", "t/lost"]);
     cluster.commit_row("t/lost", "lost", "");
+    cluster.run(&["collection", "swap", "u/a", "u/b"]);
     let lost = cluster.commit_row("t/a", "lost", "");
     wait_for_coverage(&backup, lost);
     cluster.recover_from_first_node();
@@ -471,6 +518,9 @@ fn refuse_only_the_interval_that_a_forced_recovery_lost() {
     check_restore("last", last, &["a", "new"], &["kept", "last", "later"]);
     assert_eq!(cluster.read_keys("lost/lost"), ["lost"]);
     assert_eq!(cluster.read_keys("last/new"), ["new"]);
+    // The recovery has undone the swap.
+    cluster.run(&["restore", &location, "--tenant", "u", "--as", "unswapped"]);
+    assert_eq!([cluster.read_keys("u/a"), cluster.read_keys("unswapped/a")], [["a"], ["a"]]);
 }
 
 type Contents = BTreeMap<(String, Vec<u8>), i64>;

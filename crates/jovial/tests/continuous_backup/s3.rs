@@ -63,6 +63,8 @@ fn back_up_to_s3_and_restore_a_new_cluster() {
             command.env_remove(name);
         }
         command.env("AWS_ENDPOINT_URL", format!("http://{address}")).env("NO_PROXY", "127.0.0.1");
+        // Plain HTTP needs no root certificates.
+        command.env("SSL_CERT_FILE", "/dev/null").env("SSL_CERT_DIR", "/dev/null");
         command.env("AWS_ACCESS_KEY_ID", "test-key").env("AWS_SECRET_ACCESS_KEY", "test-secret");
         command
     };

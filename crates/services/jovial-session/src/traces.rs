@@ -9,7 +9,7 @@ use jovial_client::{Error, Result};
 use opentelemetry::KeyValue;
 use opentelemetry::propagation::{Extractor, TextMapPropagator};
 use opentelemetry::trace::{Span as _, SpanBuilder, SpanKind, Status, TracerProvider};
-use opentelemetry_otlp::{SpanExporter, WithExportConfig};
+use opentelemetry_otlp::{SpanExporter, WithExportConfig, WithHttpConfig};
 use opentelemetry_sdk::Resource;
 use opentelemetry_sdk::propagation::TraceContextPropagator;
 use opentelemetry_sdk::trace::{Sampler, SdkTracer, SdkTracerProvider, Span};
@@ -46,11 +46,22 @@ impl TraceExporter {
         #[allow(deprecated, reason = "the store's own TLS uses this provider")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let url = format!("{}/v1/traces", endpoint.trim_end_matches('/'));
-        let exporter =
-            SpanExporter::builder().with_http().with_endpoint(url).with_timeout(EXPORT_TIMEOUT);
-        let exporter = exporter.build().map_err(|error| {
+        let describe_failure = |error: &dyn std::error::Error| {
             Error::invalid(format!("cannot export spans: endpoint={endpoint:?}: {error}"))
-        })?;
+        };
+        let mut client = reqwest::blocking::Client::builder().timeout(EXPORT_TIMEOUT);
+        if endpoint.starts_with("http://") {
+            // Loading the system's certificates fails if it has none.
+            client = client.tls_certs_only([]);
+        }
+        // A blocking client cannot be built on a thread of a runtime.
+        let client = std::thread::spawn(|| client.build()).join().expect("building does not panic");
+        let exporter = SpanExporter::builder().with_http().with_endpoint(url);
+        let exporter = exporter.with_http_client(client.map_err(|error| describe_failure(&error))?);
+        let exporter = exporter
+            .with_timeout(EXPORT_TIMEOUT)
+            .build()
+            .map_err(|error| describe_failure(&error))?;
         let instance = KeyValue::new("service.instance.id", session_name.to_owned());
         let provider = SdkTracerProvider::builder()
             .with_batch_exporter(exporter)

@@ -206,6 +206,8 @@ pub struct SavedCollection {
     pub name: String,
     /// How the collection is written.
     pub kind: CollectionKind,
+    /// The retention at the backup's timestamp.
+    pub retention: Duration,
     /// The saved updates are those below it.
     pub upper: Timestamp,
     /// The metadata at the backup's timestamp.
@@ -267,11 +269,8 @@ impl Backup {
     /// Returns the collections, in order of name.
     pub fn list_collections(&self) -> Vec<SavedCollection> {
         let records = self.manifest.collections.iter().cloned();
-        let convert = |CollectionRecord { name, kind, upper, metadata, .. }| SavedCollection {
-            name,
-            kind,
-            upper,
-            metadata,
+        let convert = |CollectionRecord { name, kind, retention, upper, metadata, .. }| {
+            SavedCollection { name, kind, retention, upper, metadata }
         };
         records.map(convert).collect()
     }

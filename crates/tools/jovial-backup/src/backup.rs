@@ -168,29 +168,43 @@ async fn choose_cut_with_views(
     tenant: Option<&str>,
 ) -> Result<(Cut, Vec<ViewRecord>)> {
     let client = lease.client();
-    // The hold keeps the definition of a view that is dropped just after the cut.
-    let definitions = DefinitionHistory::hold(lease).await?;
-    let cut = choose_cut(lease, tenant).await?;
-    let revisions = cut
-        .collections
-        .iter()
-        .map(|(it, description)| (it.id(), description.get_revision_at(cut.timestamp)));
-    let revisions = HashSet::<_>::from_iter(revisions);
-    let has_taken_effect =
-        |view: &ViewDefinition| revisions.contains(&(view.output.id, view.revision));
-    let mut views = definitions.read_at(cut.timestamp, has_taken_effect).await?;
-    let mut present =
-        BTreeMap::from_iter(cut.names.iter().map(|(id, name)| (*id, Some(name.clone()))));
-    views.retain(|view| present.contains_key(&view.output.id));
-    if tenant.is_some() {
-        // An input may belong to another tenant.
+    let (mut dropped_inputs, mut deadline) = (HashSet::new(), None);
+    loop {
+        // The hold keeps the definition of a view that is dropped just after the cut.
+        let definitions = DefinitionHistory::hold(lease).await?;
+        let cut = choose_cut(lease, tenant).await?;
+        let revisions = cut
+            .collections
+            .iter()
+            .map(|(it, description)| (it.id(), description.get_revision_at(cut.timestamp)));
+        let revisions = HashSet::<_>::from_iter(revisions);
+        let has_taken_effect =
+            |view: &ViewDefinition| revisions.contains(&(view.output.id, view.revision));
+        let mut views = definitions.read_at(cut.timestamp, has_taken_effect).await?;
+        let mut present =
+            BTreeMap::from_iter(cut.names.iter().map(|(id, name)| (*id, Some(name.clone()))));
+        views.retain(|view| present.contains_key(&view.output.id));
+        // An input may belong to another tenant. If it may have changed since the cut, so must the cut.
         let inputs = views.iter().flat_map(|view| &view.inputs).map(|input| input.id);
-        let entries = client.get_catalog_entries(&inputs.collect::<Vec<_>>()).await?;
-        for entry in entries.into_iter().flatten().filter(|it| !it.is_dropped) {
-            present.entry(entry.id).or_insert(Some(entry.name));
+        let inputs =
+            Vec::from_iter(inputs.filter(|id| tenant.is_some() && !present.contains_key(id)));
+        let mut is_exact = true;
+        for (id, entry) in inputs.iter().zip(client.get_catalog_entries(&inputs).await?) {
+            let Some(entry) = entry.filter(|it| !it.is_dropped) else {
+                is_exact &= !dropped_inputs.insert(*id);
+                continue;
+            };
+            let is_renamed = entry.naming.as_ref().is_some_and(|it| it.renamed_at >= cut.timestamp);
+            is_exact &= !is_renamed && entry.get_pending_name().is_none();
+            present.insert(entry.id, Some(entry.name));
+        }
+        if is_exact {
+            return Ok((cut, convert_views(views, &present)));
+        } else if Instant::now() > *deadline.get_or_insert(Instant::now() + client.timeout()) {
+            let message = "an input that a view has in another tenant is being renamed";
+            return Err(Error::new(ErrorKind::Unavailable, message).into());
         }
     }
-    Ok((cut, convert_views(views, &present)))
 }
 
 /// Marks each input of `views` that is not `present` as dropped. `present` has the name of each
@@ -209,6 +223,23 @@ pub(crate) fn convert_views(
         ViewRecord { name: get_name(output), cluster, plan, inputs, dropped_inputs }
     };
     views.into_iter().map(convert_view).collect()
+}
+
+/// Returns the lowest time at or above `timestamp` that is in none of `gaps`, which are in order of start.
+pub(crate) fn skip_gaps(gaps: &[(Timestamp, Timestamp)], timestamp: Timestamp) -> Timestamp {
+    gaps.iter()
+        .fold(timestamp, |it, &(start, end)| if (start..end).contains(&it) { end } else { it })
+}
+
+/// Returns the highest time at or below `timestamp` that is in none of `gaps`, which are in order of start.
+pub(crate) fn find_last_readable(
+    gaps: &[(Timestamp, Timestamp)],
+    timestamp: Timestamp,
+) -> Option<Timestamp> {
+    gaps.iter().rev().try_fold(timestamp, |it, &(start, end)| match (start..end).contains(&it) {
+        true => (start > Timestamp::MIN).then(|| start.previous()),
+        false => Some(it),
+    })
 }
 
 /// What is known of a source from `since` on.
@@ -247,7 +278,8 @@ impl SourceFrontiers<'_> {
         };
         record.upper = if self.is_ahead { self.upper } else { time.next() };
         record.snapshot_timestamp = Some(time).filter(|time| time.next() < record.upper);
-        let gaps = self.gaps.iter().copied();
+        // A later append may have extended the last one.
+        let gaps = self.gaps.iter().map(|(start, end)| (*start, self.upper.min(*end)));
         record.later_gaps =
             gaps.filter(|(start, _)| time < *start && *start < record.upper).collect();
     }

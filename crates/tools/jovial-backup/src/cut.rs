@@ -11,7 +11,6 @@
 //! attempt describes them first. After a failure of
 //! the first check, the store defers its deletions for longer than an attempt takes.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +24,7 @@ use jovial_proto::control::CollectionEntry;
 use jovial_reconciler::SYSTEM_TENANT;
 use tokio::time::Instant;
 
-use crate::names::LaterNames;
+use crate::names::{LaterNames, PendingRenames};
 
 /// The table with the definitions of all views.
 pub(crate) const VIEWS_TABLE_NAME: &str = "system/views";
@@ -47,6 +46,7 @@ struct CutBuilder<'a> {
     tenant: Option<&'a str>,
     /// `held` has every collection of this catalog version, and the dropped ones that it had before.
     catalog_version: u64,
+    pending_renames: PendingRenames,
     held: BTreeMap<CollectionId, Collection>,
     /// The name in the first entry of each collection, and the later ones.
     names: BTreeMap<CollectionId, (Arc<str>, LaterNames)>,
@@ -60,8 +60,17 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
     let timeout = lease.client().timeout().max(MIN_TIMEOUT);
     let deadline = Instant::now() + timeout;
     let hold = lease.acquire_holds(&[], HoldMode::AtLeast).await?;
-    let (catalog_version, held, names, contended) = Default::default();
-    let mut builder = CutBuilder { lease, tenant, catalog_version, held, names, hold, contended };
+    let (catalog_version, pending_renames, held, names, contended) = Default::default();
+    let mut builder = CutBuilder {
+        lease,
+        tenant,
+        catalog_version,
+        pending_renames,
+        held,
+        names,
+        hold,
+        contended,
+    };
     builder.hold_listed_collections().await?;
     while Instant::now() < deadline {
         if let Some((timestamp, collections)) = builder.attempt_cut().await? {
@@ -141,10 +150,10 @@ impl CutBuilder<'_> {
             is_exact &= collection.kind() == CollectionKind::Source
                 || self.hold.get_since(collection).is_some_and(|since| since <= timestamp);
         }
-        // If a drop and a create of one name overlap on two partitions, the create supersedes.
-        described
-            .sort_by_cached_key(|(it, _)| (self.get_name(it.id(), timestamp), Reverse(it.id())));
-        described.dedup_by_key(|(it, _)| self.get_name(it.id(), timestamp));
+        let get_name = |(it, _): &(Collection, _)| self.get_name(it.id(), timestamp);
+        described.sort_by_cached_key(get_name);
+        // Under a catalog leader of release 0.6.0, a rename can precede the drop that frees its name.
+        is_exact &= described.is_sorted_by(|left, right| get_name(left) < get_name(right));
         Ok(is_exact.then_some((timestamp, described)))
     }
 
@@ -160,22 +169,21 @@ impl CutBuilder<'_> {
     }
 
     async fn hold_listed_collections(&mut self) -> Result<()> {
-        let (version, entries) = self.lease.client().list_versioned_entries(self.tenant).await?;
+        let listing = self.pending_renames.list_entries(self.lease.client(), self.tenant);
+        let (version, entries) = listing.await?;
         self.catalog_version = version;
-        // The listing omits dropped collections, so the cut must not precede their drops.
-        self.lease.client().wait_for_catalog_version(version).await?;
+        // A forced recovery may have lost a rename.
+        entries.iter().for_each(|entry| _ = self.names.remove(&entry.id));
         self.hold_entries(&entries).await.map(drop)
     }
 
     /// Returns whether every collection that was created since the previous call is held.
     async fn hold_created_collections(&mut self) -> Result<bool> {
-        let changes =
-            self.lease.client().list_catalog_changes(self.tenant, self.catalog_version).await?;
-        if changes.is_reset {
-            return self.hold_listed_collections().await.map(|()| false);
+        let (client, version) = (self.lease.client(), &mut self.catalog_version);
+        match self.pending_renames.read_changes(client, self.tenant, version).await? {
+            Some(entries) => self.hold_entries(&entries).await,
+            None => self.hold_listed_collections().await.map(|()| false),
         }
-        self.catalog_version = changes.version;
-        self.hold_entries(&changes.collections).await
     }
 
     /// Holds those of `entries` that still exist, and returns whether all do.

@@ -30,9 +30,11 @@ mod text;
 
 pub use archive::{Backup, BackupSummary, SavedCollection};
 pub use backup::create_backup;
+pub use capture::Uncovered;
 pub use checksum::{Checksum, Contents, compute_collection_checksum};
 pub use continuous::{
-    BackupLocation, ContinuousBackup, ContinuousOptions, Coverage, Scope, run_continuous_backup,
+    BackupLocation, ContinuousBackup, ContinuousOptions, Coverage, Progress, Scope,
+    run_continuous_backup,
 };
 pub use export::{ExportSummary, export_collection};
 pub use import::{ImportSummary, import_file};

@@ -133,6 +133,14 @@ impl Backup {
             let message = format!("the backup has no collection {name:?}: timestamp={timestamp}");
             Error::new(ErrorKind::NotFound, message)
         })?;
+        let is_view = views.iter().any(|view| view.name == name);
+        if is_view && new_name != name && (record.upper == Timestamp::MIN || record.is_in_gap) {
+            let message = format!(
+                "the backup has no output of the view {name:?} to copy, so restore it under its own \
+                 name, or restore its tenant with `--as`: timestamp={timestamp}"
+            );
+            return Err(Error::new(ErrorKind::Compacted, message).into());
+        }
         (record.name, record.is_renamed) = (new_name.to_owned(), new_name != name);
         views.retain(|view| view.name == name && new_name == name);
         tenants.clear();
@@ -419,10 +427,8 @@ impl<'a> Restore<'a> {
         if saved.is_empty() {
             return Ok(());
         }
-        let is_new = self.visible.keys().all(|name| {
-            name.split_once('/')
-                .is_some_and(|(tenant, _)| tenant == jovial_reconciler::SYSTEM_TENANT)
-        });
+        let is_new =
+            self.list_live_tenants().iter().all(|it| *it == jovial_reconciler::SYSTEM_TENANT);
         let settings = client.get_settings().await?;
         for (key, saved_value) in saved.iter() {
             match settings.get_value(key) {
@@ -439,12 +445,16 @@ impl<'a> Restore<'a> {
         Ok(())
     }
 
-    /// Returns the saved quotas of the tenants that have neither a quota nor a collection.
-    async fn select_quotas(&self) -> Result<Vec<(String, Quota)>> {
+    /// Returns the tenants that had a collection at the start.
+    fn list_live_tenants(&self) -> HashSet<&str> {
         // An interrupted restore may have created a progress table.
         let collections = self.visible.values().filter(|it| !is_progress_table(it));
-        let names = collections.filter_map(|it| it.name().split_once('/'));
-        let live_tenants: HashSet<_> = names.map(|(tenant, _)| tenant).collect();
+        collections.filter_map(|it| Some(it.name().split_once('/')?.0)).collect()
+    }
+
+    /// Returns the saved quotas of the tenants that have neither a quota nor a collection.
+    async fn select_quotas(&self) -> Result<Vec<(String, Quota)>> {
+        let live_tenants = self.list_live_tenants();
         let entries = self.client().list_tenants().await?.into_iter().map(|it| it.entry);
         let quotas: HashMap<_, _> = entries.map(|entry| (entry.name, entry.quota)).collect();
         let mut selected = Vec::new();

@@ -95,12 +95,17 @@ pub(super) fn run_with_client(
     options: &GlobalOptions,
     command: impl AsyncFnOnce(&Client) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    crate::runtime::block_on_with_worker(async {
-        let client = Client::connect(options.client_config()?).await?;
-        let result = command(&client).await;
-        client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;
-        result
-    })
+    crate::runtime::block_on_with_worker(connect_and_run(options, command))
+}
+
+pub(super) async fn connect_and_run(
+    options: &GlobalOptions,
+    command: impl AsyncFnOnce(&Client) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let client = Client::connect(options.client_config()?).await?;
+    let result = command(&client).await;
+    client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;
+    result
 }
 
 impl StoreCommand {

@@ -101,12 +101,23 @@ impl CaptureHolds {
             };
             upper.map_or(Timestamp::MIN, |upper| state.upper.min(*upper).previous())
         });
-        let mut held = self.held.lock().await;
-        let is_finished = |id: &CollectionId, _: &mut _| {
+        self.remove_collections(|id| {
             let dropped_at = state.collections.get(id).and_then(|collection| collection.dropped_at);
             dropped_at.is_some_and(|dropped_at| dropped_at < state.upper)
-        };
-        let removed = Vec::from_iter(held.extract_if(.., is_finished).map(|(_, it)| it));
+        })
+        .await
+    }
+
+    /// Like [`Self::downgrade`], for foreign collections. They need only exist.
+    pub async fn downgrade_inputs(&self, state: &State) -> Result<()> {
+        self.hold.downgrade_each(|_| state.upper.previous());
+        self.remove_collections(|id| state.foreign_collections.get(id) != Some(&true)).await
+    }
+
+    async fn remove_collections(&self, is_finished: impl Fn(&CollectionId) -> bool) -> Result<()> {
+        let mut held = self.held.lock().await;
+        let removed =
+            Vec::from_iter(held.extract_if(.., |id, _| is_finished(id)).map(|(_, it)| it));
         if removed.is_empty() { Ok(()) } else { self.hold.remove(&removed).await }
     }
 }

@@ -4,114 +4,112 @@
 //! described once its partition has closed the timestamp, so whatever the plan has not seen is
 //! stamped above it. Whatever is already gone makes an interval *uncovered*, never inexact.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionEntry, CollectionId, CollectionKind,
-    Error, ErrorKind, Result, Timestamp,
+    Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
+    Result, Timestamp,
 };
 use tokio::time::Instant;
 
+use super::Capture;
+use super::gaps::GapBuilder;
 use super::holds::CaptureHolds;
 use super::scan::{CopyTask, Plan};
-use super::state::{CollectionState, Metadata, State, Uncovered, Versions};
-use crate::cut::is_backed_up;
+use super::state::{CollectionState, State};
+use crate::backup::{find_last_readable, skip_gaps};
+use crate::cut::VIEWS_TABLE_NAME;
 use crate::idempotency::has_idempotency_name;
-use crate::names::LaterNames;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The most earlier versions of one collection's metadata that one segment fetches.
-const MAX_METADATA_STEPS: usize = 256;
-const CONCURRENT_METADATA_COUNT: usize = 32;
+const LOST_HISTORY: &str = "was compacted, or lost in a recovery, before the backup read it";
 
-struct Planner<'a> {
-    client: &'a Client,
-    holds: &'a CaptureHolds,
-    state: State,
+pub(super) struct Planner<'a> {
+    pub client: &'a Client,
+    pub capture: &'a Capture,
+    pub state: State,
+    gaps: GapBuilder,
     /// The last timestamp of the segment.
     timestamp: Timestamp,
     deadline: Instant,
 }
 
 /// Plans the segment after `previous`. If that has an upper of `MIN`, plans the first base.
-pub(super) async fn plan_segment(
-    client: &Client,
-    holds: &CaptureHolds,
-    previous: &State,
-    wall_clock: Timestamp,
-) -> Result<Plan> {
-    let mut state = previous.clone();
-    let mut entries = Vec::new();
+pub(super) async fn plan_segment(capture: &Capture, previous: &State) -> Result<Plan> {
+    let (client, mut state, mut entries) = (capture.lease.client(), previous.clone(), Vec::new());
     let is_first = previous.is_empty();
     if is_first {
-        (state.catalog_version, entries) = list_entries(client).await?;
+        (state.catalog_version, entries) = state.pending_renames.list_entries(client, None).await?;
     }
     let timestamp = client.get_timestamp().await?.max(previous.upper);
     (state.index, state.start) =
         if is_first { (0, timestamp) } else { (state.index + 1, state.upper) };
-    (state.upper, state.wall_clock) = (timestamp.next(), wall_clock);
+    state.upper = timestamp.next();
+    let planned_at = capture.record_clocks(previous, &mut state);
+    let logged_after = capture.get_logged_after().await;
+    state.has_change_logs =
+        logged_after.is_some_and(|it| previous.has_change_logs || it <= state.start);
     state.forget_before_start();
-    let deadline = Instant::now() + client.timeout();
-    let mut planner = Planner { client, holds, state, timestamp, deadline };
+    let (gaps, deadline) = (GapBuilder::default(), Instant::now() + client.timeout());
+    let mut planner = Planner { client, capture, state, gaps, timestamp, deadline };
     planner.apply_entries(&entries);
-    planner.read_catalog().await?;
+    let has_listed = planner.read_catalog().await?;
     if is_first || planner.state.catalog_version != previous.catalog_version {
-        let tenants = client.list_tenants().await?.into_iter().map(|tenant| tenant.entry);
-        let own_tenant = previous.tenant.as_deref();
-        let tenants = tenants.filter(|it| own_tenant.is_none_or(|own| own == &*it.name));
-        let quotas = tenants.map(|entry| (entry.name.to_string(), entry.quota)).collect();
-        planner.state.quotas = Some(Arc::new(quotas));
-        planner.state.settings = crate::backup::read_settings(client, own_tenant).await?;
+        planner.read_tenants().await?;
     }
     let collections = planner.hold_collections().await?;
     // One collection of each partition tells cheaply when the others are likely to be ready.
     let samples = BTreeMap::from_iter(collections.iter().map(|it| (it.partition(), it)));
     planner.describe_when_closed(samples.into_values().cloned().collect()).await?;
     let described = planner.describe_when_closed(collections).await?;
+    if let Some((_, views)) = described.iter().find(|(it, _)| it.name() == VIEWS_TABLE_NAME) {
+        planner.hold_foreign_inputs(views).await?;
+    }
+    planner.read_foreign_drops().await?;
     planner.read_origins(&described).await?;
-    planner.read_metadata(&described).await?;
-    let plan_copy = |(collection, description)| planner.plan_copy(collection, &description);
-    let tasks = described.into_iter().filter_map(plan_copy).collect();
-    Ok(Plan { state: planner.state, tasks })
-}
-
-async fn list_entries(client: &Client) -> Result<(u64, Vec<CollectionEntry>)> {
-    let (version, entries) = client.list_versioned_entries(None).await?;
-    // The listing omits dropped collections, so a later timestamp must not precede their drops.
-    client.wait_for_catalog_version(version).await?;
-    Ok((version, entries))
+    if !planner.state.has_change_logs {
+        planner.read_cached_metadata(&described).await?;
+    }
+    let mut tasks = Vec::new();
+    for (collection, description) in described {
+        let id = collection.id();
+        let known = Arc::clone(&planner.state.collections[&id]);
+        if (known.created_at, known.dropped_at) != (description.created_at, description.dropped_at)
+        {
+            let state = planner.get_mut(id);
+            (state.created_at, state.dropped_at) = (description.created_at, description.dropped_at);
+        }
+        if description.dropped_at.is_some_and(|it| it < planner.state.start) {
+            continue;
+        }
+        if planner.state.has_change_logs {
+            planner.apply_change_log(id, &description, has_listed);
+        }
+        planner.apply_revisions(id, &description);
+        tasks.extend(planner.plan_copy(collection, &description));
+    }
+    let Planner { mut state, gaps, .. } = planner;
+    gaps.finish(&mut state.uncovered);
+    Ok(Plan::new(state, tasks, planned_at))
 }
 
 impl Planner<'_> {
-    fn get_mut(&mut self, id: CollectionId) -> &mut CollectionState {
+    pub fn get_mut(&mut self, id: CollectionId) -> &mut CollectionState {
         Arc::make_mut(self.state.collections.get_mut(&id).expect("the state has the collection"))
     }
 
     /// Marks the timestamps below `end` at which the collection `id` may have existed.
-    fn mark_uncovered(&mut self, id: CollectionId, end: Timestamp, problem: &str) {
+    pub fn mark_uncovered(&mut self, id: CollectionId, end: Timestamp, problem: &'static str) {
         let collection = &self.state.collections[&id];
-        let (tenant, start) = (Some(collection.get_tenant().into()), collection.created_at);
-        let cause = format!("{} {problem}", collection.name);
-        self.add_uncovered(Uncovered { tenant, start: start.max(self.state.start), end, cause });
+        let start = collection.created_at.max(self.state.start);
+        let end = collection.dropped_at.map_or(end, |it| it.next().min(end));
+        self.gaps.add_gap((id, collection.get_name_at(start)), (start, end), problem);
     }
 
-    /// Merges the intervals of a tenant that overlap, and keeps the first cause.
-    fn add_uncovered(&mut self, new: Uncovered) {
-        let overlaps = |it: &&mut Uncovered| {
-            it.tenant == new.tenant && it.start <= new.end && new.start <= it.end
-        };
-        match self.state.uncovered.iter_mut().find(overlaps) {
-            _ if new.start >= new.end => {}
-            Some(it) => (it.start, it.end) = (it.start.min(new.start), it.end.max(new.end)),
-            None => self.state.uncovered.push(new),
-        }
-    }
-
-    async fn wait_to_retry(&self, obstacle: impl FnOnce() -> String) -> Result<()> {
+    pub async fn wait_to_retry(&self, obstacle: impl FnOnce() -> String) -> Result<()> {
         if Instant::now() >= self.deadline {
             return Err(Error::new(ErrorKind::Unavailable, format!("timed out: {}", obstacle())));
         }
@@ -119,65 +117,29 @@ impl Planner<'_> {
         Ok(())
     }
 
-    async fn read_catalog(&mut self) -> Result<()> {
-        let changes = self.client.list_catalog_changes(None, self.state.catalog_version).await?;
-        let mut entries = changes.collections;
-        self.state.catalog_version = changes.version;
-        if changes.is_reset {
-            (self.state.catalog_version, entries) = list_entries(self.client).await?;
-            let (start, end) = (self.state.start, self.client.get_timestamp().await?.next());
-            let cause = "the catalog's changes were too many, or are no longer known".into();
-            self.add_uncovered(Uncovered { tenant: None, start, end, cause });
-            self.state.foreign_collections.values_mut().for_each(|exists| *exists = false);
-        }
-        // A drop follows an entry of the live collection, unless an earlier segment has ended it.
-        let live = BTreeSet::from_iter(entries.iter().filter(|it| !it.is_dropped).map(|it| it.id));
-        entries.retain(|it| {
-            live.contains(&it.id)
-                || self.state.collections.contains_key(&it.id)
-                || !self.holds.is_selected(&it.name)
-        });
-        self.apply_entries(&entries);
-        Ok(())
-    }
-
-    fn apply_entries(&mut self, entries: &[CollectionEntry]) {
-        for entry in entries.iter().filter(|entry| !entry.is_hidden) {
-            if !self.holds.is_selected(&entry.name) {
-                if is_backed_up(&entry.name) {
-                    self.state.foreign_collections.insert(entry.id, !entry.is_dropped);
-                    let name = entry.naming.as_ref().map(|_| (entry.id, entry.name.clone()));
-                    self.state.foreign_names.extend(name);
-                }
-            } else {
-                let create_state = || Arc::new(CollectionState::new(entry));
-                self.state.collections.entry(entry.id).or_insert_with(create_state);
-                if entry.naming.is_some() {
-                    let (start, names) =
-                        (self.state.start, &mut self.get_mut(entry.id).later_names);
-                    names.add_entry(entry);
-                    names.forget_through(start);
-                }
-            }
-        }
-    }
-
-    /// Returns the collections of the state that still exist, held.
+    /// Returns the collections of the state that still exist. They are held, except for a dropped source
+    /// that has no readable time.
     async fn hold_collections(&mut self) -> Result<Vec<Collection>> {
-        let mut unknown = Vec::from_iter(self.holds.list_collections().await.into_keys());
+        let holds = &self.capture.holds;
+        let mut unknown = Vec::from_iter(holds.list_collections().await.into_keys());
         unknown.retain(|id| !self.state.collections.contains_key(id));
         if !unknown.is_empty() {
             // Either it is newer than the changes, or a listing has omitted it because it is dropped.
             let entries = self.client.get_catalog_entries(&unknown).await?.into_iter().flatten();
             self.apply_entries(&Vec::from_iter(entries.filter(|entry| entry.is_dropped)));
         }
-        let is_needed =
-            |it: &CollectionState| it.dropped_at.is_none_or(|it| it >= self.state.start);
-        let needed = self.state.collections.iter().filter(|(_, it)| is_needed(it));
-        let ids = Vec::from_iter(needed.map(|(id, _)| *id));
-        self.holds.add_collections(ids.clone()).await?;
-        let mut held = self.holds.list_collections().await;
-        let deleted = Vec::from_iter(ids.iter().filter(|id| !held.contains_key(id)));
+        let ids = Vec::from_iter(self.state.collections.keys().copied());
+        holds.add_collections(ids.clone()).await?;
+        let mut found = holds.list_collections().await;
+        let unheld = Vec::from_iter(ids.iter().copied().filter(|id| !found.contains_key(id)));
+        if !unheld.is_empty() {
+            let unheld = self.client.find_collections(&unheld).await?.into_iter().flatten();
+            let sources = Vec::from_iter(unheld.filter(|it| it.kind() == CollectionKind::Source));
+            let descriptions = self.client.describe_changes(&sources, None).await?;
+            let existing = sources.into_iter().zip(descriptions).filter(|(_, it)| it.is_some());
+            found.extend(existing.map(|(source, _)| (source.id(), source)));
+        }
+        let deleted = Vec::from_iter(ids.iter().filter(|id| !found.contains_key(id)));
         if !deleted.is_empty() {
             // Its drop may not be published yet.
             self.client.wait_for_catalog_version(self.state.catalog_version).await?;
@@ -187,7 +149,7 @@ impl Planner<'_> {
                 self.get_mut(*id).dropped_at = Some(Timestamp::MIN);
             }
         }
-        Ok(ids.iter().filter_map(|id| held.remove(id)).collect())
+        Ok(ids.iter().filter_map(|id| found.remove(id)).collect())
     }
 
     /// Describes each collection after everything at or below the timestamp is applied to it.
@@ -195,10 +157,14 @@ impl Planner<'_> {
         &self,
         mut collections: Vec<Collection>,
     ) -> Result<Vec<(Collection, CollectionDescription)>> {
+        let changes_after = self.state.has_change_logs.then_some(self.state.start);
         let mut described = Vec::with_capacity(collections.len());
         loop {
-            let descriptions = self.client.describe_collections(&collections).await?;
+            let descriptions = self.client.describe_changes(&collections, changes_after).await?;
             for (collection, it) in std::mem::take(&mut collections).into_iter().zip(descriptions) {
+                let it = it.ok_or_else(|| {
+                    Error::new(ErrorKind::NotFound, format!("collection {collection} was deleted"))
+                })?;
                 let last = it.dropped_at.unwrap_or(Timestamp::MAX).min(self.timestamp);
                 let is_decided = collection.kind() == CollectionKind::Source || it.upper > last;
                 if it.closed >= self.timestamp && is_decided {
@@ -229,52 +195,6 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// Adds each version of the metadata since the previous segment.
-    async fn read_metadata(
-        &mut self,
-        described: &[(Collection, CollectionDescription)],
-    ) -> Result<()> {
-        let (client, start) = (self.client, self.state.start);
-        let changed = described.iter().filter_map(|(collection, description)| {
-            let known = self.state.collections[&collection.id()].metadata.get_latest();
-            let is_changed = (known.version, &known.value)
-                != (description.metadata_version, &description.metadata);
-            is_changed.then_some((collection, description, known.version))
-        });
-        let reads = changed.map(async |(collection, description, known_version)| {
-            // Newest first.
-            let mut versions = vec![description.clone()];
-            while let Some(last) = versions.last().filter(|last| {
-                last.metadata_changed_at > start.max(last.created_at)
-                    && !(known_version..=known_version + 1).contains(&last.metadata_version)
-            }) {
-                let (changed_at, collections) =
-                    (last.metadata_changed_at, slice::from_ref(collection));
-                let earlier = client.describe_with_metadata_at(collections, changed_at.previous());
-                let earlier = earlier.await?.remove(0);
-                if earlier.metadata_changed_at >= changed_at || versions.len() > MAX_METADATA_STEPS
-                {
-                    return Ok((collection.id(), versions, Some(changed_at)));
-                }
-                versions.push(earlier);
-            }
-            Result::<_>::Ok((collection.id(), versions, None))
-        });
-        let reads = futures::stream::iter(reads).buffered(CONCURRENT_METADATA_COUNT);
-        for (id, versions, unknown_below) in reads.try_collect::<Vec<_>>().await? {
-            let metadata = &mut self.get_mut(id).metadata;
-            metadata.forget_through(start);
-            for it in versions.into_iter().rev() {
-                let version = Metadata { version: it.metadata_version, value: it.metadata };
-                metadata.push(it.metadata_changed_at, version);
-            }
-            if let Some(end) = unknown_below {
-                self.mark_uncovered(id, end, "had metadata that the backup has not seen");
-            }
-        }
-        Ok(())
-    }
-
     /// Updates the state of `collection`, and returns what to copy of it.
     fn plan_copy(
         &mut self,
@@ -291,8 +211,7 @@ impl Planner<'_> {
         // A source's gaps are saved with the updates in them, since its writer continues from those.
         let table_gaps = it.gaps.iter().filter(|(gap_start, _)| !is_source && *gap_start < upper);
         let gap_end = table_gaps.map(|(_, end)| *end).max().unwrap_or_default();
-        let held_since = self.holds.get_since(&collection);
-        let since = it.since.max(gap_end).max(held_since);
+        let since = it.since.max(gap_end).max(self.capture.holds.get_since(&collection));
         // Compaction takes nothing from an interval without updates.
         let is_continuous = previous.has_rows
             && it.history_version == previous.history_version
@@ -302,47 +221,49 @@ impl Planner<'_> {
             && it.last_write == Timestamp::MIN
             && gap_end.max(it.lost_until) <= start.max(it.created_at);
         let since = if is_unwritten { Timestamp::MIN } else { since };
-        let first = choose_snapshot_timestamp(&collection, since, it.created_at, start, upper);
         let exists = it.created_at <= timestamp && upper > Timestamp::MIN;
-        // A view is recomputed, and only its writer can have skipped what a source's hold covers.
-        let needs_history =
-            !is_source || !(it.is_derived || held_since <= start.max(it.created_at));
-        let has_rows = exists && (is_continuous || is_source || first < upper);
         let mut state = CollectionState {
             retention: it.retention,
-            created_at: it.created_at,
-            dropped_at: it.dropped_at,
-            has_rows,
+            is_deferred: false,
             history_version: it.history_version,
             gaps: if is_source { it.gaps.clone() } else { Vec::new() },
             is_ahead: is_source && it.upper > it.closed.next(),
             ..CollectionState::clone(&previous)
         };
-        let first_revision = it.get_revision_at(start);
-        let changes = it.revision_history.iter().filter(|(from, _)| *from > start);
-        if changes.clone().next().is_some() || *state.revisions.get_at(start) != first_revision {
-            state.revisions = Versions::new(first_revision);
-            changes.for_each(|(from, revision)| state.revisions.push(*from, *revision));
-        }
-        if let Some((end, _)) = it.revision_history.first() {
-            self.mark_uncovered(id, *end, "had definitions that the backup has not seen");
-        }
+        let choose_first =
+            |start| choose_snapshot_timestamp(&self.state, (id, &state), since, start..upper);
+        // A collection that lacks the segment's start in any case needs none of its history.
+        let is_late = since > start.max(it.created_at) || (is_source && previous.has_rows);
+        let is_deferrable = !is_continuous
+            && !has_idempotency_name(&state.name)
+            && (self.state.index == 0
+                || previous.is_deferred
+                || (is_late && self.capture.is_behind()));
+        let first = choose_first(if is_deferrable { timestamp } else { start });
+        state.has_rows = exists && (is_continuous || is_source || first < upper);
+        let (has_rows, is_off_timeline) = (
+            state.has_rows,
+            is_source && (state.is_ahead || previous.is_ahead || upper < Timestamp::TIMELINE_START),
+        );
         // A recovery that has lost the creation repeats it later, so `created_at` is no bound here.
-        if it.lost_until > start {
-            let cause = format!("{} may have lost changes in a forced recovery", state.name);
-            let (tenant, end) = (Some(state.get_tenant().into()), it.lost_until);
-            self.add_uncovered(Uncovered { tenant, start, end, cause });
-        }
+        let problem = "may have lost changes in a forced recovery";
+        self.gaps.add_gap((id, state.get_name_at(start)), (start, it.lost_until), problem);
         if state != *previous {
             self.state.collections.insert(id, Arc::new(state));
         }
-        if exists && !is_continuous && needs_history {
-            let end = first.min(it.dropped_at.unwrap_or(timestamp).min(timestamp).next());
-            self.mark_uncovered(
-                id,
-                end,
-                "was compacted, or lost in a recovery, before the backup read it",
-            );
+        // A view is recomputed.
+        if exists && !is_continuous && !it.is_derived {
+            let end = if is_source { self.find_source_coverage(id, first, it) } else { first };
+            let problem = if previous.is_deferred { super::scan::DEFERRED } else { LOST_HISTORY };
+            self.mark_uncovered(id, end.min(timestamp.next()), problem);
+        }
+        if is_off_timeline
+            && upper != saved_upper
+            && !self.state.has_change_logs
+            && self.capture.is_resuming()
+        {
+            let problem = "had appends off the timeline, whose times no savepoint kept";
+            self.mark_uncovered(id, timestamp, problem);
         }
         if is_source && has_rows {
             self.state.source_uppers.insert(id, upper);
@@ -350,24 +271,67 @@ impl Planner<'_> {
         let after = if is_continuous { saved_upper.previous() } else { first };
         let collection = collection.with_history_version(is_source.then_some(it.history_version));
         let (has_snapshot, last_write) = (!is_continuous, it.last_write);
-        has_rows.then_some(CopyTask { collection, has_snapshot, after, upper, last_write })
+        has_rows.then_some(CopyTask {
+            collection,
+            has_snapshot,
+            is_deferrable,
+            after,
+            upper,
+            last_write,
+        })
+    }
+
+    /// Returns the first timestamp that the source `id` can be restored at from its snapshot at `first`.
+    fn find_source_coverage(
+        &self,
+        id: CollectionId,
+        first: Timestamp,
+        it: &CollectionDescription,
+    ) -> Timestamp {
+        let start = self.state.start;
+        if first < Timestamp::TIMELINE_START {
+            let uppers =
+                self.state.off_timeline_uppers.get(&id).filter(|_| self.state.has_change_logs);
+            let uppers = Vec::from_iter(uppers.into_iter().flat_map(|it| it.iter_from(start)));
+            let is_lost = |upper: Timestamp| Timestamp::MIN < upper && upper <= first;
+            let lost = uppers.iter().rposition(|(_, upper)| upper.is_some_and(is_lost));
+            return lost
+                .map_or(start, |index| uppers.get(index + 1).map_or(Timestamp::MAX, |it| it.0));
+        }
+        // A restore in a gap returns to the last readable time, unless the source has had none.
+        let readable_from = skip_gaps(&it.gaps, first);
+        match skip_gaps(&it.gaps, Timestamp::MIN) >= first {
+            true => start,
+            false if readable_from < it.upper && it.upper <= it.closed.next() => readable_from,
+            false => first,
+        }
     }
 }
 
-/// Returns the timestamp of a snapshot that covers `start..upper`, as far as `since` allows.
+/// Returns the timestamp of a snapshot that covers `interval` of a collection, as far as `since` allows.
 fn choose_snapshot_timestamp(
-    collection: &Collection,
+    state: &State,
+    (id, collection): (CollectionId, &CollectionState),
     since: Timestamp,
-    created_at: Timestamp,
-    start: Timestamp,
-    upper: Timestamp,
+    interval: Range<Timestamp>,
 ) -> Timestamp {
-    let first = since.max(created_at);
-    match collection.kind() {
-        CollectionKind::Source => first.max(start).min(upper.previous()),
+    let start = interval.start.max(collection.created_at);
+    match collection.kind {
+        CollectionKind::Source => {
+            let uppers = state.off_timeline_uppers.get(&id).filter(|_| state.has_change_logs);
+            let uppers = uppers.into_iter().flat_map(|it| it.iter_from(start));
+            let offsets = uppers
+                .filter_map(|(_, upper)| *upper)
+                .filter(|it| (Timestamp(1)..Timestamp::TIMELINE_START).contains(it));
+            let target = offsets.fold(interval.end.min(start.next()), Timestamp::min).previous();
+            let readable = find_last_readable(&collection.gaps, target).filter(|it| *it >= since);
+            readable.unwrap_or(target).max(since).min(interval.end.previous())
+        }
         // The history of its rows has the commit timestamps of keys from release 0.4.0 or earlier.
-        CollectionKind::Table if has_idempotency_name(collection.name()) => first,
-        CollectionKind::Table => first.max(start),
+        CollectionKind::Table if has_idempotency_name(&collection.name) => {
+            since.max(collection.created_at)
+        }
+        CollectionKind::Table => since.max(start),
     }
 }
 
@@ -395,34 +359,14 @@ pub(super) async fn plan_base(
         // The segments continue from here, so a later since of a table fails the read.
         let since = if is_source { since } else { since.min(state.start) };
         let after =
-            choose_snapshot_timestamp(&collection, since, saved.created_at, state.start, upper);
+            choose_snapshot_timestamp(&state, (collection.id(), saved), since, state.start..upper);
         let collection =
             collection.with_history_version(is_source.then_some(saved.history_version));
         // A forced recovery may have lowered `last_write` since the segment.
         let is_same_history = description.history_version == saved.history_version;
         let last_write = if is_same_history { description.last_write } else { Timestamp::MAX };
-        CopyTask { collection, has_snapshot: true, after, upper, last_write }
+        CopyTask { collection, has_snapshot: true, is_deferrable: false, after, upper, last_write }
     };
     let tasks = collections.into_iter().zip(descriptions).map(plan_copy).collect();
-    Ok(Plan { state, tasks })
-}
-
-impl CollectionState {
-    fn new(entry: &CollectionEntry) -> Self {
-        Self {
-            kind: entry.kind,
-            retention: entry.retention,
-            created_at: Timestamp::MIN,
-            dropped_at: None,
-            name: entry.name.clone(),
-            later_names: LaterNames::default(),
-            metadata: Versions::default(),
-            has_rows: false,
-            history_version: 0,
-            origin: None,
-            gaps: Vec::new(),
-            is_ahead: false,
-            revisions: Versions::default(),
-        }
-    }
+    Ok(Plan::new(state, tasks, Instant::now()))
 }

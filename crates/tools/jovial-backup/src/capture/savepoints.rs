@@ -1,148 +1,170 @@
-//! The savepoints that keep the history while the capturing process is down.
+//! The savepoint that keeps the history while the capturing process is down.
 //!
-//! A change of a savepoint rewrites the catalog entry of each of its collections. So there is one for
-//! each range of ids, and a segment refreshes at most one. They only delay compaction: the planner
-//! detects any history that is gone, so a failure here costs no correctness.
-//!
-//! The collections of a savepoint are fixed. So a range alternates between two names, and its old
-//! savepoint is dropped only once the new one exists.
+//! It is scoped, so it also holds the collections that are created meanwhile, and makes the partitions
+//! log what else changes. It only delays compaction: the planner detects any history that is gone.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_client::{Client, CollectionId, ErrorKind, Result, Timestamp};
-use jovial_proto::control::CatalogMutation;
+use jovial_client::{Client, ErrorKind, Result, Savepoint, Timestamp};
+use jovial_proto::control::{CatalogMutation, MAX_SAVEPOINT_TTL};
+use jovial_types::ClusterVersion;
 use tokio::time::Instant;
 
+use super::range_savepoints::{RangeSavepoints, drop_if_present};
 use super::state::State;
+use crate::cut::VIEWS_TABLE_NAME;
 
-const IDS_PER_SAVEPOINT: u32 = 1024;
-/// How often a savepoint advances, which bounds the history that it keeps beyond the holds.
-const ADVANCE_INTERVAL: Duration = Duration::from_secs(30);
-/// How often a savepoint is replaced for a create or a drop, which adds two events to the log.
-const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// How often it advances, which bounds the history that it keeps beyond the holds.
+const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds how long the next segment waits for one mutation.
-const MUTATION_TIMEOUT: Duration = Duration::from_secs(1);
-const NAME_SUFFIXES: [char; 2] = ['a', 'b'];
+pub(super) const MUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Savepoints {
-    /// The index of a range of ids and one of `NAME_SUFFIXES` complete a name.
-    prefix: String,
-    ttl: Duration,
-    slots: BTreeMap<u32, Slot>,
-}
-
-#[derive(Default)]
-struct Slot {
-    /// That of the latest savepoint that is known to have been created.
-    suffix_index: usize,
-    /// `None` if they are unknown, or if a savepoint may have the other name.
-    collections: Option<Vec<CollectionId>>,
-    refreshed_at: Option<Instant>,
+    client: Client,
+    name: String,
+    scopes: Vec<String>,
+    max_hold: Duration,
+    /// `None` while the scoped savepoint does not exist, or must be created again.
+    since: Option<Timestamp>,
+    /// A timestamp from after every partition had the scoped savepoint.
+    logged_after: Option<Timestamp>,
+    refreshed_at: Instant,
+    /// They stand in for it until the cluster has version 7.
+    ranges: RangeSavepoints,
+    /// The names of those that it replaces.
+    obsolete: Vec<String>,
 }
 
 impl Savepoints {
-    /// Adopts the savepoints that an earlier process has left.
-    pub async fn list(client: &Client, prefix: String, ttl: Duration) -> Result<Self> {
-        let mut savepoints = client.list_savepoints(&prefix).await?;
-        savepoints.sort_by_key(|savepoint| savepoint.since);
-        let parse_name = |name: &str| {
-            let digits = name.strip_prefix(&prefix)?.strip_suffix(NAME_SUFFIXES)?;
-            Some((digits.parse().ok()?, NAME_SUFFIXES.iter().position(|it| name.ends_with(*it))?))
-        };
-        let mut slots = BTreeMap::new();
-        for savepoint in savepoints {
-            let Some((index, suffix_index)) = parse_name(&savepoint.name) else { continue };
-            let ids = savepoint.collections.iter().map(|it| it.id());
-            let collections = (!slots.contains_key(&index)).then(|| ids.collect());
-            slots.insert(index, Slot { suffix_index, collections, refreshed_at: None });
-        }
-        Ok(Self { slots, prefix, ttl })
-    }
-
-    /// Moves the savepoint that has waited longest, if it is due, to the durable `state`.
-    pub async fn refresh(&mut self, client: &Client, state: &State) {
-        let mut expected = BTreeMap::from_iter(self.slots.keys().map(|index| (*index, Vec::new())));
-        let live = state
-            .collections
-            .iter()
-            .filter(|(_, it)| it.dropped_at.is_none() && it.created_at < state.upper);
-        for (id, _) in live {
-            expected.entry(id.0 / IDS_PER_SAVEPOINT).or_default().push(*id);
-        }
-        let find_refresh_time = |(index, collections): (u32, Vec<CollectionId>)| {
-            let slot = self.slots.entry(index).or_default();
-            let is_unchanged = slot.collections.as_ref() == Some(&collections);
-            let interval = if is_unchanged { ADVANCE_INTERVAL } else { REPLACEMENT_INTERVAL };
-            let is_due =
-                slot.refreshed_at.is_none_or(|it| it.elapsed() >= interval.min(self.ttl / 4));
-            is_due.then_some((slot.refreshed_at, index, is_unchanged, collections))
-        };
-        let due = expected.into_iter().filter_map(find_refresh_time).min();
-        let Some((_, index, is_unchanged, collections)) = due else { return };
-        let client = client.with_timeout(MUTATION_TIMEOUT);
-        let result = self.write_savepoint(&client, index, &collections, is_unchanged, state).await;
-        if let Err(error) = &result {
-            tracing::warn!(%error, index, "cannot refresh a savepoint, and will try again");
-        } else if collections.is_empty() {
-            self.slots.remove(&index);
-            return;
-        }
-        let slot = self.slots.entry(index).or_default();
-        (slot.collections, slot.refreshed_at) =
-            (result.ok().map(|()| collections), Some(Instant::now()));
-    }
-
-    /// The client's calls would wait for every source to pass the timestamp, so it sends the mutations.
-    async fn write_savepoint(
-        &mut self,
+    /// Adopts those that an earlier process has left, or creates one. Their names start with `prefix`.
+    /// Also returns whether the store has kept the history after `state`.
+    pub async fn open(
         client: &Client,
-        index: u32,
-        ids: &[CollectionId],
-        is_unchanged: bool,
+        prefix: &str,
         state: &State,
-    ) -> Result<()> {
-        // A source that lags by more is copied again after a restart, and misses no timestamp.
-        let oldest = state.start - ADVANCE_INTERVAL.min(self.ttl / 4);
-        let uppers = ids.iter().filter_map(|id| state.source_uppers.get(id).copied());
-        let since =
-            uppers.filter(|upper| *upper > oldest).fold(state.upper, Timestamp::min).previous();
-        let (slot, collections, ttl) =
-            (self.slots.entry(index).or_default(), ids.to_vec(), self.ttl);
-        let [old_name, name] = [slot.suffix_index, 1 - slot.suffix_index]
-            .map(|it| format!("{}{index}{}", self.prefix, NAME_SUFFIXES[it]));
-        if is_unchanged {
-            let (name, collections) = (old_name.clone(), collections.clone());
-            let mutation =
-                CatalogMutation::AdvanceSavepoint { name, collections, since, ttl: Some(ttl) };
-            match client.change_catalog(mutation).await {
-                // It has expired, or is above a source that lags.
-                Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Invalid) => {}
-                result => return result.map(drop),
-            }
-        }
-        drop_if_present(client, &name).await?;
-        if !ids.is_empty() {
-            let history_versions =
-                ids.iter().map(|id| state.collections[id].history_version).collect();
-            // It fails if one of `ids` has been dropped since `state`.
-            let mutation = CatalogMutation::CreateSavepoint {
-                name,
-                collections,
-                history_versions,
-                since,
-                ttl,
-            };
-            client.change_catalog(mutation).await?;
-            slot.suffix_index = 1 - slot.suffix_index;
-        }
-        drop_if_present(client, &old_name).await
+        max_hold: Duration,
+    ) -> Result<(Self, bool)> {
+        let name = format!("{prefix}.{}", state.backup_id.unwrap_or_default());
+        let (range_prefix, legacy_prefix) = (format!("{name}-"), format!("{prefix}-"));
+        let mut listed = client.list_savepoints(prefix).await?;
+        // Release 0.6.0 named them by the location alone.
+        let is_legacy = |it: &Savepoint| {
+            it.name.starts_with(&legacy_prefix)
+                && !state.is_empty()
+                && state.restorable_upper.is_none()
+        };
+        listed.retain(|it| it.name == name || it.name.starts_with(&range_prefix) || is_legacy(it));
+        let is_held = listed.iter().any(|it| it.since < state.upper);
+        let scopes = match &state.tenant {
+            Some(tenant) => vec![format!("{tenant}/"), VIEWS_TABLE_NAME.to_owned()],
+            None => vec![String::new()],
+        };
+        let mut savepoints = Self {
+            client: client.clone(),
+            since: listed.iter().find(|it| it.name == name).map(|it| it.since),
+            obsolete: listed.iter().filter(|it| is_legacy(it)).map(|it| it.name.clone()).collect(),
+            ranges: RangeSavepoints::new(listed, range_prefix, max_hold),
+            name,
+            scopes,
+            max_hold,
+            logged_after: None,
+            refreshed_at: Instant::now(),
+        };
+        savepoints.create_if_missing(state).await?;
+        Ok((savepoints, is_held))
     }
-}
 
-async fn drop_if_present(client: &Client, name: &str) -> Result<()> {
-    match client.drop_savepoint(name).await {
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
-        result => result,
+    pub fn get_logged_after(&self) -> Option<Timestamp> {
+        self.logged_after
+    }
+
+    /// The time to live starts at the latest advance, which may precede the end of the process.
+    fn get_ttl(&self) -> Duration {
+        (self.max_hold + self.get_advance_interval()).min(MAX_SAVEPOINT_TTL)
+    }
+
+    fn get_advance_interval(&self) -> Duration {
+        ADVANCE_INTERVAL.min(self.max_hold / 4)
+    }
+
+    /// It starts at the present, so its since tells from when it has held every collection.
+    async fn create_if_missing(&mut self, state: &State) -> Result<()> {
+        let client = &self.client;
+        if self.since.is_none() {
+            if client.get_topology().await?.get_cluster_version() < ClusterVersion::V7 {
+                return Ok(());
+            }
+            drop_if_present(client, &self.name).await?;
+            let (since, scopes) =
+                (client.get_timestamp().await?.max(state.upper), self.scopes.clone());
+            client.create_scoped_savepoint(&self.name, scopes, since, self.get_ttl()).await?;
+            (self.since, self.refreshed_at) = (Some(since), Instant::now());
+        }
+        if self.logged_after.is_none() {
+            self.logged_after = Some(client.get_timestamp().await?);
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has held every collection from before `start` until now.
+    pub async fn has_held(&mut self, start: Timestamp) -> Result<bool> {
+        let savepoint = match self.client.find_savepoint(&self.name).await {
+            Err(error) if error.kind == ErrorKind::NotFound => None,
+            result => Some(result?).filter(|it| !it.is_outdated),
+        };
+        self.since = savepoint.map(|it| it.since);
+        Ok(self.since.is_some_and(|since| since < start))
+    }
+
+    async fn advance(&mut self, since: Timestamp) -> Result<()> {
+        let Some(since) = self.since.map(|it| it.max(since)) else { return Ok(()) };
+        let (name, collections, ttl) = (self.name.clone(), Vec::new(), Some(self.get_ttl()));
+        // One that timed out may have taken effect, and a savepoint cannot move back.
+        (self.since, self.refreshed_at) = (Some(since), Instant::now());
+        let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
+        let result = self.client.with_timeout(MUTATION_TIMEOUT).change_catalog(mutation).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
+            self.since = None;
+        }
+        result.map(drop)
+    }
+
+    /// Restarts the time to live during a long segment that makes progress.
+    pub async fn renew(&mut self) -> Result<()> {
+        match self.refreshed_at.elapsed() >= self.max_hold / 4 {
+            true => self.advance(Timestamp::MIN).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Moves it to the durable `state`, if that is due or `is_forced`.
+    pub async fn refresh(&mut self, state: &State, is_forced: bool) -> Result<()> {
+        if is_forced || self.refreshed_at.elapsed() >= self.get_advance_interval() {
+            self.advance(state.upper.previous()).await?;
+        }
+        self.create_if_missing(state).await?;
+        let is_replaced = match self.since {
+            Some(since) => since < state.upper,
+            None => self.ranges.refresh(&self.client, state).await,
+        };
+        if is_replaced && self.since.is_some() {
+            self.obsolete.extend(self.ranges.take_names());
+        }
+        if is_replaced { self.drop_obsolete().await } else { Ok(()) }
+    }
+
+    async fn drop_obsolete(&mut self) -> Result<()> {
+        while let Some(name) = self.obsolete.last() {
+            drop_if_present(&self.client, name).await?;
+            self.obsolete.pop();
+        }
+        Ok(())
+    }
+
+    /// Drops those that have the backup's id in their names.
+    pub async fn drop_own(&mut self) -> Result<()> {
+        self.obsolete = self.ranges.take_names();
+        self.obsolete.extend(self.since.take().map(|_| self.name.clone()));
+        self.drop_obsolete().await
     }
 }

@@ -1,25 +1,44 @@
 //! Reads the rows of a segment.
+//!
+//! A copy of everything can take hours. So a segment takes only the *deferrable* snapshots that it can
+//! start within its time, and leaves the others uncovered until a later one. What it has is then durable,
+//! and its holds advance.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
+use futures::stream::SelectAll;
 use futures::{Stream, StreamExt};
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, KeyRange, QueryOptions, ReadTarget, ReadTime,
-    Result, Rows, Scan, Timestamp,
+    Client, Collection, CollectionId, CollectionKind, ErrorKind, KeyRange, QueryOptions,
+    ReadTarget, ReadTime, Result, Rows, Scan, Timestamp,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::gaps::GapBuilder;
 use super::state::State;
 use crate::cut::VIEWS_TABLE_NAME;
 
 /// The store merges the targets of a read for each page, so more would make each page cost more.
 const MAX_SCAN_TARGETS: usize = 128;
-const CONCURRENT_SCAN_COUNT: usize = 32;
+const MAX_CONCURRENT_SCANS: usize = 32;
+/// A slower page or scan lowers the pacing, long before the client refuses it or times out.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(super) const DEFERRED: &str = "was waiting for its copy";
 
 /// A state, and the reads that lead to it.
 pub(crate) struct Plan {
     pub state: State,
-    pub(super) tasks: Vec<CopyTask>,
+    /// The deferrable ones are first, in order of partition.
+    tasks: Vec<CopyTask>,
+    /// The number of deferrable tasks whose reads have begun.
+    started_count: Cell<usize>,
+    pub(super) planned_at: Instant,
 }
 
 /// Updates of one collection at one timestamp, or a part of its contents there.
@@ -31,18 +50,98 @@ pub(crate) struct Chunk {
     pub rows: Rows,
 }
 
-impl Plan {
-    /// Returns the collections whose chunks start with a snapshot, which replaces all their earlier
-    /// chunks, each with the timestamp of that snapshot.
-    pub fn list_snapshots(&self) -> BTreeMap<CollectionId, Timestamp> {
-        let tasks = self.tasks.iter().filter(|task| task.has_snapshot);
-        tasks.map(|task| (task.collection.id(), task.after)).collect()
+/// How much is read at a time. It follows the speed of the link and of the store.
+#[derive(Debug)]
+pub(crate) struct ScanPacing {
+    /// For how long a segment starts deferrable snapshots.
+    copy_duration: Duration,
+    scan_count: Cell<usize>,
+    /// The number of deferrable snapshots in one scan.
+    target_count: Cell<usize>,
+}
+
+impl ScanPacing {
+    pub fn new(copy_duration: Duration) -> Self {
+        Self { copy_duration, scan_count: Cell::new(4), target_count: Cell::new(1) }
     }
 
-    /// Reads the chunks, in no particular order.
-    pub fn scan_chunks(&self, client: &Client) -> impl Stream<Item = Result<Chunk>> + Unpin {
-        let scans = futures::stream::iter(group_scans(&self.tasks, self.state.tenant.as_deref()));
-        scans.flat_map_unordered(CONCURRENT_SCAN_COUNT, |scan| Box::pin(scan_targets(client, scan)))
+    fn record_page(&self, is_fast: bool) {
+        let adapt = |count: usize| if is_fast { count + 1 } else { count / 2 };
+        self.scan_count.update(|count| adapt(count).clamp(1, MAX_CONCURRENT_SCANS));
+    }
+
+    fn record_snapshot(&self, is_fast: bool) {
+        let adapt = |count: usize| if is_fast { count * 2 } else { count / 2 };
+        self.target_count.update(|count| adapt(count).clamp(1, MAX_SCAN_TARGETS));
+    }
+}
+
+impl Plan {
+    pub(super) fn new(state: State, mut tasks: Vec<CopyTask>, planned_at: Instant) -> Self {
+        tasks.sort_by_key(|task| (!task.is_deferrable, task.collection.partition()));
+        Self { state, tasks, started_count: Cell::new(0), planned_at }
+    }
+
+    fn count_deferrable(&self) -> usize {
+        self.tasks.partition_point(|task| task.is_deferrable)
+    }
+
+    /// Reads the chunks, in no particular order. The snapshots start first.
+    pub fn scan_chunks<'a>(
+        &'a self,
+        client: &'a Client,
+        pacing: &'a ScanPacing,
+    ) -> impl Stream<Item = Result<Chunk>> + Unpin {
+        let (deferrable, required) = self.tasks.split_at(self.count_deferrable());
+        let (tenant, deadline) =
+            (self.state.tenant.as_deref(), Instant::now() + pacing.copy_duration);
+        let (mut required, mut queued) = (group_scans(required, tenant), VecDeque::new());
+        let mut take_scan = move || {
+            let mut remaining = &deferrable[self.started_count.get()..];
+            while queued.is_empty()
+                && !remaining.is_empty()
+                && (remaining.len() == deferrable.len() || Instant::now() < deadline)
+            {
+                let tasks;
+                (tasks, remaining) =
+                    remaining.split_at(remaining.len().min(pacing.target_count.get()));
+                self.started_count.update(|count| count + tasks.len());
+                queued = group_scans(tasks, tenant);
+            }
+            queued.pop_front().or_else(|| required.pop_front())
+        };
+        let mut scans = SelectAll::new();
+        futures::stream::poll_fn(move |context| {
+            loop {
+                while scans.len() < pacing.scan_count.get()
+                    && let Some(scan) = take_scan()
+                {
+                    scans.push(Box::pin(scan_targets(client, pacing, scan)));
+                }
+                let scan_count = scans.len();
+                match scans.poll_next_unpin(context) {
+                    Poll::Pending | Poll::Ready(None) if scans.len() < scan_count => {}
+                    poll => return poll,
+                }
+            }
+        })
+    }
+
+    /// Completes `state` once every chunk is read. Returns the collections whose chunks start with a
+    /// snapshot, which replaces all their earlier chunks, each with the timestamp of that snapshot.
+    pub fn finish(&mut self) -> BTreeMap<CollectionId, Timestamp> {
+        let (mut gaps, deferred) =
+            (GapBuilder::default(), self.started_count.get()..self.count_deferrable());
+        for id in self.tasks.drain(deferred).map(|task| task.collection.id()) {
+            let collection = self.state.collections.get_mut(&id).expect("a task has a state");
+            let collection = Arc::make_mut(collection);
+            (collection.has_rows, collection.is_deferred) = (false, true);
+            let interval = (self.state.start.max(collection.created_at), self.state.upper);
+            gaps.add_gap((id, collection.get_name_at(interval.0)), interval, DEFERRED);
+        }
+        gaps.finish(&mut self.state.uncovered);
+        let tasks = self.tasks.iter().filter(|task| task.has_snapshot);
+        tasks.map(|task| (task.collection.id(), task.after)).collect()
     }
 }
 
@@ -52,6 +151,8 @@ pub(super) struct CopyTask {
     pub collection: Collection,
     /// Whether the contents at `after` are copied too.
     pub has_snapshot: bool,
+    /// A later segment may take the snapshot instead.
+    pub is_deferrable: bool,
     /// The updates above `after` and below `upper` are copied.
     pub after: Timestamp,
     pub upper: Timestamp,
@@ -67,7 +168,10 @@ struct ScanBounds {
     is_source: bool,
 }
 
-fn group_scans(tasks: &[CopyTask], tenant: Option<&str>) -> Vec<(ScanBounds, Vec<ReadTarget>)> {
+fn group_scans(
+    tasks: &[CopyTask],
+    tenant: Option<&str>,
+) -> VecDeque<(ScanBounds, Vec<ReadTarget>)> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for task in tasks {
         let collection = &task.collection;
@@ -94,34 +198,62 @@ fn group_scans(tasks: &[CopyTask], tenant: Option<&str>) -> Vec<(ScanBounds, Vec
     batches.collect()
 }
 
-fn scan_targets(
+/// Repeats a read that fails before its first page, for up to the client's timeout.
+async fn start_scan(
     client: &Client,
-    (bounds, targets): (ScanBounds, Vec<ReadTarget>),
-) -> impl Stream<Item = Result<Chunk>> {
-    let ScanBounds { after, timestamp, is_source } = bounds;
+    pacing: &ScanPacing,
+    ScanBounds { after, timestamp, is_source }: ScanBounds,
+    targets: &[ReadTarget],
+) -> Result<Scan> {
     let options = QueryOptions {
         can_split_counts: true,
         can_read_gaps: is_source,
         ..QueryOptions::default()
     };
-    let time = ReadTime::At(timestamp);
+    let (time, mut deadline) = (ReadTime::At(timestamp), None);
+    loop {
+        let started_at = Instant::now();
+        let result = match after {
+            Some(after) => client.scan_updates_with(targets, after, time, options).await,
+            None => client.scan_with(targets, time, options).await,
+        };
+        pacing.record_page(result.is_ok() && started_at.elapsed() < TARGET_LATENCY);
+        match result {
+            Err(error)
+                if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::Unavailable)
+                    && Instant::now()
+                        < *deadline.get_or_insert(Instant::now() + client.timeout()) =>
+            {
+                tokio::time::sleep(error.get_retry_delay().unwrap_or(RETRY_DELAY)).await
+            }
+            result => return result,
+        }
+    }
+}
+
+fn scan_targets(
+    client: &Client,
+    pacing: &ScanPacing,
+    (bounds, targets): (ScanBounds, Vec<ReadTarget>),
+) -> impl Stream<Item = Result<Chunk>> {
+    let (is_snapshot, started_at) = (bounds.after.is_none(), Instant::now());
     futures::stream::try_unfold(
         (None, targets),
         move |(scan, targets): (Option<Scan>, _)| async move {
-            let mut scan = match (scan, after) {
-                (Some(scan), _) => scan,
-                (None, Some(after)) => {
-                    client.scan_updates_with(&targets, after, time, options).await?
+            let mut scan = match scan {
+                Some(scan) => scan,
+                None => start_scan(client, pacing, bounds, &targets).await?,
+            };
+            let chunk = scan.next_chunk().await.inspect_err(|_| pacing.record_page(false))?;
+            let Some(chunk) = chunk else {
+                if is_snapshot {
+                    pacing.record_snapshot(started_at.elapsed() < TARGET_LATENCY);
                 }
-                (None, None) => client.scan_with(&targets, time, options).await?,
+                return Ok(None);
             };
-            let Some(chunk) = scan.next_chunk().await? else { return Ok(None) };
-            let chunk = Chunk {
-                collection: targets[chunk.target_index as usize].collection.id(),
-                timestamp: chunk.timestamp,
-                is_snapshot: after.is_none(),
-                rows: chunk.rows,
-            };
+            let collection = targets[chunk.target_index as usize].collection.id();
+            let chunk =
+                Chunk { collection, timestamp: chunk.timestamp, is_snapshot, rows: chunk.rows };
             Ok(Some((chunk, (Some(scan), targets))))
         },
     )

@@ -8,12 +8,14 @@
 mod format;
 mod location;
 mod parts;
+mod position;
 mod replay;
+mod runner;
 mod selection;
 mod sorter;
 mod writer;
 
 pub use self::location::BackupLocation;
 pub use self::replay::{ContinuousBackup, Coverage};
+pub use self::runner::{ContinuousOptions, Progress, run_continuous_backup};
 pub use self::selection::Scope;
-pub use self::writer::{ContinuousOptions, run_continuous_backup};

@@ -14,13 +14,18 @@ use crate::capture::{Chunk, State};
 const PART_BYTES: usize = 4 << 20;
 const CONCURRENT_UPLOAD_COUNT: usize = 4;
 
-/// Writes `chunks` as the parts of the manifest of `state`. `writer` tells them from those of every
-/// other attempt at that manifest.
+/// Returns the start of the names of a manifest's parts. `writer` tells them from those of every other
+/// attempt at that manifest.
+pub(super) fn get_part_prefix(index: u64, writer: &str) -> String {
+    format!("{PARTS}/{index:012}-{writer}-")
+}
+
+/// Writes `chunks` as the parts of the manifest of `state`, under names that start with `prefix`.
 pub(super) fn write_parts(
     location: &BackupLocation,
     state: &State,
     chunks: impl Stream<Item = Result<Chunk>> + Unpin,
-    writer: &str,
+    prefix: &str,
 ) -> impl Stream<Item = Result<Part>> {
     let contents = futures::stream::try_unfold(chunks.fuse(), async |mut chunks| {
         let (mut contents, mut tenants) = (Vec::new(), BTreeSet::new());
@@ -37,7 +42,7 @@ pub(super) fn write_parts(
         let encode = move || compress_object(&contents).map(|it| (Sha256::digest(&it), it));
         let (digest, object) = tokio::task::spawn_blocking(encode).await??;
         let part = Part {
-            name: format!("{PARTS}/{:012}-{writer}-{number}", state.index),
+            name: format!("{prefix}{number}"),
             sha256: format!("{digest:x}"),
             byte_count: object.len() as u64,
             tenants: tenants.into_iter().map(str::to_owned).collect(),

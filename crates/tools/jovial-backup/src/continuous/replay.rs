@@ -17,8 +17,8 @@ use super::parts::read_part;
 use super::selection::{Scope, Selection};
 use super::sorter::Sorter;
 use crate::archive::{Backup, PartWriter};
-use crate::backup::read_wall_clock;
-use crate::capture::State;
+use crate::backup::{find_last_readable, read_wall_clock};
+use crate::capture::{State, Uncovered};
 use crate::restore::{create_floors, estimate_floor};
 
 const SORT_BUFFER_BYTES: usize = 256 << 20;
@@ -30,6 +30,8 @@ pub struct ContinuousBackup {
     location: BackupLocation,
     bases: Vec<u64>,
     last_index: u64,
+    /// What is wrong with the segment after `last_index`, if there is one.
+    damage: Option<String>,
     wall_clock: Timestamp,
     coverage: Coverage,
 }
@@ -57,17 +59,28 @@ struct Chain {
 impl ContinuousBackup {
     /// Returns `None` if `location` has no complete base.
     pub async fn open(location: &BackupLocation) -> Result<Option<Self>> {
-        let bases = location.list_bases().await?;
-        let (Some(&first_base), Some(&last_base)) = (bases.first(), bases.last()) else {
-            return Ok(None);
+        let mut bases = location.list_bases().await?;
+        let Some(&last_base) = bases.last() else { return Ok(None) };
+        let (mut last_index, mut damage) = (location.find_last_segment(last_base).await?, None);
+        let since = loop {
+            match location.try_read_manifest(BASES, bases[0]).await? {
+                Ok(base) => break base.state.start,
+                Err(error) if bases.len() == 1 => return Err(error),
+                Err(error) => tracing::warn!("starting at the next base: {error:#}"),
+            }
+            bases.remove(0);
         };
-        let last_index = location.find_last_segment(last_base).await?;
-        let directory = if last_index == last_base { BASES } else { SEGMENTS };
-        let State { upper, wall_clock, .. } =
-            location.read_manifest(directory, last_index).await?.state;
-        let since = location.read_manifest(BASES, first_base).await?.state.start;
+        let State { upper, wall_clock, .. } = loop {
+            let directory = if last_index == bases[0] { BASES } else { SEGMENTS };
+            match location.try_read_manifest(directory, last_index).await? {
+                Ok(manifest) => break manifest.state,
+                Err(error) if last_index == bases[0] => return Err(error),
+                Err(error) => (last_index, damage) = (last_index - 1, Some(format!("{error:#}"))),
+            }
+        };
+        bases.retain(|index| *index <= last_index);
         let (location, coverage) = (location.clone(), Coverage { since, upper });
-        Ok(Some(Self { location, bases, last_index, wall_clock, coverage }))
+        Ok(Some(Self { location, bases, last_index, damage, wall_clock, coverage }))
     }
 
     /// Opens the directory or the URL `location`. Returns `None` for a directory that has no
@@ -102,16 +115,30 @@ impl ContinuousBackup {
             );
             return Err(Error::new(kind, message).into());
         }
-        let (mut low, mut high) = (0, self.bases.len());
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            let start = location.read_manifest(BASES, self.bases[middle]).await?.state.start;
-            *(if start <= timestamp { &mut low } else { &mut high }) = middle;
+        // The segments also lead from an earlier base to a damaged one.
+        let (mut candidates, mut base) = (self.bases[1..].to_vec(), None);
+        while let Some(&index) = candidates.get(candidates.len() / 2) {
+            match location.try_read_manifest(BASES, index).await? {
+                Ok(manifest) if manifest.state.start > timestamp => {
+                    candidates.retain(|it| *it < index)
+                }
+                Ok(manifest) => {
+                    base = Some(manifest);
+                    candidates.retain(|it| *it > index);
+                }
+                Err(error) => {
+                    tracing::warn!("using an earlier base: {error:#}");
+                    candidates.retain(|it| *it != index);
+                }
+            }
         }
-        let base = location.read_manifest(BASES, self.bases[low]).await?;
+        let base = match base {
+            Some(base) => base,
+            None => location.read_manifest(BASES, self.bases[0]).await?,
+        };
         let (parts, snapshots, previous_uppers) = Default::default();
         let mut chain = Chain { state: base.state, parts, snapshots, previous_uppers };
-        let mut segments = pin!(location.read_segments(self.bases[low], self.last_index));
+        let mut segments = pin!(location.read_segments(chain.state.index, self.last_index));
         let (mut parts, mut snapshots) = (base.parts, base.snapshots);
         for position in 0.. {
             chain.parts.extend(parts.into_iter().map(|part| (position, part)));
@@ -129,8 +156,8 @@ impl ContinuousBackup {
         Ok(chain)
     }
 
-    /// Writes `scope` as of `timestamp` to the empty `directory`, which also
-    /// takes temporary files. `None` is the latest timestamp that the backup covers for it.
+    /// Writes `scope` as of `timestamp` to the empty `directory`, which also takes temporary files.
+    /// `None` is the latest timestamp, which is never below the last upper that the backup has reported.
     ///
     /// Fails with `compacted` if `timestamp` is before the backup or in an interval that it lacks,
     /// and with `invalid` if it is at or above the upper.
@@ -140,22 +167,36 @@ impl ContinuousBackup {
         scope: Scope<'_>,
         directory: &Path,
     ) -> Result<Backup> {
-        let tenant = scope.get_tenant();
         let mut candidate = timestamp.unwrap_or(self.coverage.upper.previous());
+        if let Some(damage) = &self.damage
+            && timestamp.is_none_or(|it| it >= self.coverage.upper)
+        {
+            let last = self.coverage.upper.previous();
+            anyhow::bail!("{damage}. Pass `--at` with a timestamp up to {last}");
+        }
         loop {
             let chain = self.read_chain(candidate).await?;
-            let Some(gap) = chain.state.uncovered.iter().find(|it| it.affects(tenant, candidate))
-            else {
+            let Some((gap, name)) = scope.find_gap(&chain.state, candidate) else {
                 return self.replay_chain(chain, candidate, scope, directory).await;
             };
-            if timestamp.is_some() || gap.start <= self.coverage.since {
-                let message = format!(
-                    "{} lacks an interval, because {}: timestamp={candidate}, gap_start={}, gap_end={}",
-                    self.location, gap.cause, gap.start, gap.end
-                );
-                return Err(Error::new(ErrorKind::Compacted, message).into());
+            let reported = chain.state.restorable_upper.filter(|it| *it > self.coverage.since);
+            if let Some(upper) = reported.filter(|it| timestamp.is_none() && *it <= candidate) {
+                candidate = upper.previous();
+                continue;
             }
-            candidate = gap.start.previous();
+            let Uncovered { cause, start, end, .. } = gap;
+            let advice = match timestamp {
+                None if *start > self.coverage.since => {
+                    ". Pass `--at` with a timestamp below the gap"
+                }
+                _ => "",
+            };
+            let message = format!(
+                "{} lacks an interval of {name}, because {cause}{advice}: timestamp={candidate}, \
+                 gap_start={start}, gap_end={end}",
+                self.location
+            );
+            return Err(Error::new(ErrorKind::Compacted, message).into());
         }
     }
 
@@ -166,14 +207,16 @@ impl ContinuousBackup {
         scope: Scope<'_>,
         directory: &Path,
     ) -> Result<Backup> {
-        // The state has only the gaps above the hold of its segment, which is below the source's
-        // previous upper. A restore in a later gap returns to that time, and not to the gap's end.
+        // The state has only the gaps that end above the hold of its segment, which is below the source's
+        // previous upper. A restore in one returns to the time before it.
         let get_source_since = |id| {
             let uppers = [&previous_uppers, &state.source_uppers].map(|it| it.get(&id).copied());
-            let upper = uppers.into_iter().min().flatten().unwrap_or_default().min(state.start);
-            snapshots.get(&id).map_or(Timestamp::MIN, |it| it.1).max(upper.previous())
+            let uppers = uppers.into_iter().chain([state.find_off_timeline_upper(id, timestamp)]);
+            let held = uppers.flatten().fold(state.start, Timestamp::min).previous();
+            let readable = find_last_readable(&state.collections[&id].gaps, held);
+            snapshots.get(&id).map_or(Timestamp::MIN, |it| it.1).max(readable.unwrap_or(held))
         };
-        let mut selection = Selection::new(&state, get_source_since, timestamp, scope);
+        let mut selection = Selection::new(&state, get_source_since, timestamp, scope)?;
         let tenant = scope.get_tenant();
         let is_selected =
             |name: &String| tenant.is_none_or(|it| it == name || name == SYSTEM_TENANT);
@@ -194,7 +237,7 @@ impl ContinuousBackup {
         selection.write_rows(sorter.finish(), &mut writer).await?;
         writer.finish().await?;
         let backup =
-            Backup { directory: directory.to_owned(), manifest: selection.build_manifest(scope) };
+            Backup { directory: directory.to_owned(), manifest: selection.build_manifest(scope)? };
         backup.write_manifest().await?;
         Ok(backup)
     }

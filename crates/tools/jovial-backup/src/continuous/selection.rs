@@ -1,15 +1,16 @@
 //! Builds the records and the rows of an ordinary backup from the chunks of a continuous one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::Result;
-use jovial_client::{CollectionId, CollectionKind, Row, RowsBuilder, Timestamp};
-use jovial_reconciler::decode_definitions;
+use jovial_client::{CollectionId, CollectionKind, Error, ErrorKind, Row, RowsBuilder, Timestamp};
+use jovial_reconciler::{SYSTEM_TENANT, decode_definitions};
 
 use super::sorter::{Entry, Sorter};
 use crate::archive::{CollectionRecord, Manifest, PartWriter, UpdateRecord};
-use crate::backup::{SourceFrontiers, complete_records, convert_views};
-use crate::capture::{Chunk, CollectionState, State};
+use crate::backup::{SourceFrontiers, complete_records, convert_views, skip_gaps};
+use crate::capture::{Chunk, CollectionState, ForeignName, State, Uncovered};
 use crate::checksum::Contents;
 use crate::cut::VIEWS_TABLE_NAME;
 use crate::idempotency::{annotate_record, has_idempotency_name};
@@ -42,6 +43,40 @@ impl Scope<'_> {
             matches!(self, Self::Collection(own) if *own != name && !has_progress_name(name));
         name == VIEWS_TABLE_NAME || (is_own && !is_other)
     }
+
+    /// Returns a gap that prevents a restore at `timestamp`, with the name of what it lacks.
+    pub(super) fn find_gap<'a>(
+        &self,
+        state: &'a State,
+        timestamp: Timestamp,
+    ) -> Option<(&'a Uncovered, &'a str)> {
+        let has_name = |it: &&Arc<CollectionState>| matches!(self, Self::Collection(name) if **it.get_name_at(timestamp) == **name);
+        let owner = state.collections.values().filter(has_name).find(|it| it.exists_at(timestamp));
+        let find_lacking_name = |gap: &'a Uncovered| {
+            let is_own =
+                gap.tenant.as_deref().zip(self.get_tenant()).is_none_or(|(it, own)| it == own);
+            let tenant = gap.tenant.as_deref().unwrap_or("every tenant");
+            if gap.collections.is_empty() {
+                // The system tenant has the definitions of every tenant's views.
+                return (is_own || tenant == SYSTEM_TENANT).then_some(tenant);
+            }
+            let mut lacking = gap.collections.iter().filter_map(|id| state.collections.get(id));
+            let needed = lacking.find(|it| {
+                let is_for_views = &*it.name == VIEWS_TABLE_NAME;
+                let is_for_imports = has_progress_name(&it.name);
+                match owner {
+                    Some(owner) if is_for_views => owner.kind == CollectionKind::Source,
+                    Some(owner) => Arc::ptr_eq(owner, it) || (is_own && is_for_imports),
+                    None => is_own || is_for_views,
+                }
+            });
+            // A state forgets a collection that was deleted before the backup held it.
+            let name = needed.map(|it| &**it.get_name_at(timestamp));
+            name.or((is_own && owner.is_none()).then_some(tenant))
+        };
+        let mut gaps = state.uncovered.iter().filter(|gap| gap.contains(timestamp));
+        gaps.find_map(|gap| Some((gap, find_lacking_name(gap)?)))
+    }
 }
 
 /// The collections that exist at the timestamp of a restore.
@@ -68,16 +103,48 @@ fn create_record(
     let metadata = collection.metadata.get_at(timestamp);
     let (name, metadata) =
         (collection.get_name_at(timestamp).to_string(), (metadata.version, metadata.value.clone()));
-    let mut record =
-        CollectionRecord::new(name, collection.kind, collection.retention, metadata, timestamp);
+    let retention = collection.get_retention_at(timestamp);
+    let mut record = CollectionRecord::new(name, collection.kind, retention, metadata, timestamp);
     record.origin = collection.origin;
     if collection.kind == CollectionKind::Source {
         let upper = state.source_uppers.get(&id).filter(|_| collection.has_rows);
-        let upper = upper.copied().unwrap_or_default();
-        let (is_ahead, gaps) = (collection.is_ahead, &collection.gaps);
+        let (saved_upper, gaps) = (upper.copied().unwrap_or_default(), &collection.gaps);
+        let (upper, is_ahead) = match state.find_off_timeline_upper(id, timestamp) {
+            Some(upper) => (upper.min(saved_upper), upper > timestamp.next()),
+            None => (saved_upper, collection.is_ahead && !state.has_change_logs),
+        };
+        // Without the logs, the last timestamp has all that was acknowledged, as an ordinary backup does.
+        let is_exact = state.has_change_logs || timestamp.next() < state.upper;
+        let is_unwritten = is_exact
+            && !is_ahead
+            && upper > timestamp.next()
+            && skip_gaps(gaps, Timestamp::MIN) > timestamp;
+        let upper = if is_unwritten { Timestamp::MIN } else { upper };
         SourceFrontiers { since, upper, is_ahead, gaps }.set_bounds(&mut record, timestamp);
     }
     record
+}
+
+/// Fails if the source `id` would be restored with rows that it got after `timestamp`.
+fn check_source_bounds(
+    state: &State,
+    id: CollectionId,
+    record: &CollectionRecord,
+    timestamp: Timestamp,
+) -> Result<(), Error> {
+    let upper = state.find_off_timeline_upper(id, timestamp);
+    let may_be_ahead = !state.has_change_logs
+        && (state.collections[&id].is_ahead || timestamp.next() == state.upper);
+    if record.upper <= upper.unwrap_or(timestamp.next()) || record.is_in_gap || may_be_ahead {
+        return Ok(());
+    }
+    let message = format!(
+        "the backup has no readable time of {} at or before the timestamp: timestamp={timestamp}, \
+         first_readable={}",
+        record.name,
+        record.get_snapshot().timestamp
+    );
+    Err(Error::new(ErrorKind::Compacted, message))
 }
 
 impl<'a> Selection<'a> {
@@ -86,15 +153,22 @@ impl<'a> Selection<'a> {
         get_source_since: impl Fn(CollectionId) -> Timestamp,
         timestamp: Timestamp,
         scope: Scope<'_>,
-    ) -> Self {
+    ) -> Result<Self> {
         let selected = state
             .collections
             .iter()
             .filter(|(_, it)| it.exists_at(timestamp) && scope.needs_collection(it, timestamp));
-        // If a drop and a create of one name overlap on two partitions, the higher id supersedes.
-        let ids = BTreeMap::from_iter(
-            selected.map(|(id, collection)| (collection.get_name_at(timestamp), *id)),
-        );
+        let mut ids = BTreeMap::new();
+        for (id, name) in selected.map(|(id, it)| (*id, it.get_name_at(timestamp))) {
+            // Release 0.6.0 could record a rename too early, or keep one that a recovery had lost.
+            if let Some(other_id) = ids.insert(name, id) {
+                let message = format!(
+                    "the backup has two collections named {name}, so choose another timestamp, or restore \
+                     the others with `--collection`: timestamp={timestamp}, ids=[{other_id}, {id}]"
+                );
+                return Err(Error::new(ErrorKind::Compacted, message).into());
+            }
+        }
         let records = Vec::from_iter(
             ids.values().map(|id| create_record(state, *id, get_source_since(*id), timestamp)),
         );
@@ -106,7 +180,14 @@ impl<'a> Selection<'a> {
         let progress = progress_tables
             .map(|(id, index)| (*index, ProgressReader::new(state.cluster_id, *id)))
             .collect();
-        Self { state, timestamp, records, indexes, progress, definitions: RowsBuilder::default() }
+        Ok(Self {
+            state,
+            timestamp,
+            records,
+            indexes,
+            progress,
+            definitions: RowsBuilder::default(),
+        })
     }
 
     pub fn add_chunk(&self, chunk: &Chunk, sorter: &mut Sorter) -> Result<()> {
@@ -184,18 +265,38 @@ impl<'a> Selection<'a> {
     }
 
     /// The tables of views and of imports refer to ids, so their rows become records.
-    pub fn build_manifest(self, scope: Scope<'_>) -> Manifest {
+    pub fn build_manifest(self, scope: Scope<'_>) -> Result<Manifest> {
         let Self { state, timestamp, records, indexes, mut progress, definitions } = self;
         let existing = state.collections.iter().filter(|(_, it)| it.exists_at(timestamp));
-        let foreign = state.foreign_collections.iter().filter(|(_, exists)| **exists);
         let existing = existing.map(|(id, it)| (*id, Some(it.get_name_at(timestamp).clone())));
-        let foreign = foreign.map(|(id, _)| (*id, state.foreign_names.get(id).cloned()));
-        let present = BTreeMap::from_iter(existing.chain(foreign));
+        let mut present = BTreeMap::from_iter(existing);
         let mut views = decode_definitions(definitions.finish().iter(), |view| {
             let output = state.collections.get(&view.output.id);
             output.is_some_and(|it| *it.revisions.get_at(timestamp) == view.revision)
         });
         views.retain(|view| indexes.contains_key(&view.output.id));
+        for (view, input) in
+            views.iter().flat_map(|view| view.inputs.iter().map(move |it| (view, it)))
+        {
+            match state.get_foreign_name(input.id, timestamp) {
+                ForeignName::Original => _ = present.insert(input.id, None),
+                ForeignName::Renamed(name) => _ = present.insert(input.id, Some(name)),
+                ForeignName::Dropped => {}
+                ForeignName::Unknown => {
+                    let message = format!(
+                        "the view {} reads {} of another tenant, which was renamed or dropped at a time that \
+                         the backup does not know, so restore the others with `--collection`: timestamp={timestamp}",
+                        view.output.name, input.name
+                    );
+                    return Err(Error::new(ErrorKind::Compacted, message).into());
+                }
+            }
+        }
+        let view_ids = BTreeSet::from_iter(views.iter().map(|view| view.output.id));
+        // A view is recomputed.
+        for (id, index) in indexes.iter().filter(|(id, _)| !view_ids.contains(id)) {
+            check_source_bounds(state, *id, &records[*index], timestamp)?;
+        }
         let records = records
             .into_iter()
             .enumerate()
@@ -220,6 +321,6 @@ impl<'a> Selection<'a> {
             views: convert_views(views, &present),
         };
         manifest.truncate_views();
-        manifest
+        Ok(manifest)
     }
 }
