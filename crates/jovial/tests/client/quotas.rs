@@ -78,6 +78,20 @@ async fn finish_a_staged_write_whose_chunks_each_outlast_the_timeout_at_the_writ
     assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().len(), 8);
 }
 
+#[tokio::test]
+async fn finish_staged_first_transaction_of_stream_at_write_rate() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "100kB"]);
+    let table = &fixture.create_table("a/table").await;
+    let mut stream = fixture.open_stream(None).await;
+    let mut transaction = fixture.lease.begin_transaction();
+    (0..6).for_each(|key| transaction.write(table, &[key], &[0; 100_000], 1));
+    transaction.stage_all().await.unwrap();
+    transaction.write(table, b"buffered", b"", 1);
+    stream.submit(transaction).await.await.unwrap();
+    assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().len(), 7);
+}
+
 /// Creates two tables of a tenant with `write_rate`, on partitions that have different leaders.
 async fn create_tables_on_two_leaders(
     fixture: &Fixture,

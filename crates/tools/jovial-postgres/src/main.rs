@@ -1,3 +1,5 @@
+use std::process::ExitCode;
+
 use clap::Parser;
 use jovial_client::{Client, ClientConfig};
 use jovial_net::{AddressMap, SecurityArgs};
@@ -17,8 +19,14 @@ struct Arguments {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
-    let Arguments { store, security, address_map, options } = Arguments::parse();
+async fn main() -> ExitCode {
+    let Err(error) = run_command(Arguments::parse()).await else { return ExitCode::SUCCESS };
+    eprintln!("Error: {error:#}");
+    ExitCode::FAILURE
+}
+
+async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { store, security, address_map, options } = arguments;
     let mut config = ClientConfig::new(store);
     (config.security, config.address_map) = (security.load()?, address_map);
     run_replicator(&Client::connect(config).await?, &options).await

@@ -1,137 +1,18 @@
-//! The PostgreSQL replicator against a real server, from Debian's `postgresql` package.
+//! The PostgreSQL replicator against a real server, as a role that is not a superuser.
+//!
+//! `PG_BIN` is the directory of the server's programs. It defaults to that of Debian's `postgresql` package.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod faults;
+mod random;
+mod refusals;
+mod server;
 
-use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-
-use jovial_client::{Client, ClientConfig};
-use jovial_cluster::Signal;
-use jovial_postgres::{Options, run_replicator};
-use nix::unistd::Pid;
 use serde_json::Value;
-use tempfile::TempDir;
-use tokio::runtime::Runtime;
 
 use crate::common::{TestCluster, wait_until};
-
-/// A server that listens only on a Unix socket in its directory.
-struct Postgres {
-    server: Child,
-    directory: TempDir,
-}
-
-/// The server refuses to run as root, so it then runs as Debian's `nobody`.
-const NOBODY_ID: u32 = 65534;
-
-fn get_owner(directory: &TempDir) -> u32 {
-    directory.path().metadata().unwrap().uid()
-}
-
-fn create_command(program: &str, directory: &TempDir) -> Command {
-    let versions = std::fs::read_dir("/usr/lib/postgresql").expect("postgresql is not installed");
-    let newest: PathBuf = versions.map(|entry| entry.unwrap().path()).max().unwrap();
-    let mut command = Command::new(newest.join("bin").join(program));
-    command.current_dir(directory).env_clear().env("PGDATA", directory.path().join("data"));
-    command.env("PGHOST", directory.path()).env("PGUSER", "postgres");
-    command.uid(get_owner(directory));
-    command
-}
-
-#[track_caller]
-fn run_command(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-impl Postgres {
-    fn start() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let owner = (get_owner(&directory) == 0).then_some(NOBODY_ID);
-        std::os::unix::fs::chown(&directory, owner, None).unwrap();
-        run_command(create_command("initdb", &directory).args(["-N", "-Upostgres", "-EUTF8"]));
-        let server = create_command("postgres", &directory)
-            .args(["-F", "-c", "listen_addresses=", "-c", "wal_level=logical", "-k"])
-            .arg(directory.path())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
-        let is_ready =
-            || create_command("pg_isready", &directory).output().unwrap().status.success();
-        wait_until("PostgreSQL", is_ready);
-        Self { server, directory }
-    }
-
-    #[track_caller]
-    fn run_sql(&self, sql: &str) -> String {
-        run_command(create_command("psql", &self.directory).args(["-XAtqc", sql]))
-    }
-
-    /// Dropping the runtime stops the replicator at once, as a crash would.
-    fn start_replicator(&self, cluster: &TestCluster) -> Runtime {
-        let options = Options {
-            tenant: "pg".into(),
-            publication: "everything".into(),
-            slot: "jovial".into(),
-            host: self.directory.path().to_str().unwrap().into(),
-            port: 5432,
-            user: "postgres".into(),
-            password: String::new(),
-            database: "postgres".into(),
-        };
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .enable_all()
-            .build()
-            .unwrap();
-        let client =
-            runtime.block_on(Client::connect(ClientConfig::new(cluster.addresses()))).unwrap();
-        runtime.spawn(async move { run_replicator(&client, &options).await.unwrap() });
-        runtime
-    }
-
-    /// Returns the count of each row, as JSON with every column in text format.
-    fn count_rows(&self, table: &str) -> BTreeMap<String, i64> {
-        let row = "(SELECT json_object_agg(key, value) FROM json_each_text(to_json(t)))";
-        let mut counts = BTreeMap::new();
-        for line in self.run_sql(&format!("SELECT {row} FROM {table} t")).lines() {
-            *counts.entry(normalize_row(line)).or_default() += 1;
-        }
-        counts
-    }
-
-    fn wait_until_replicated(&self, cluster: &TestCluster, tables: &[&str]) {
-        for table in tables {
-            let expected = self.count_rows(table);
-            wait_until(&format!("the rows of {table}"), || {
-                let finished = cluster.run_with_input(&["read", &format!("pg/public.{table}")], "");
-                let Some(rows) = finished.get_lines()[0]["rows"].as_array().cloned() else {
-                    return false;
-                };
-                let decode = |row: &Value| {
-                    (normalize_row(row["value"].as_str().unwrap()), row["count"].as_i64().unwrap())
-                };
-                BTreeMap::from_iter(rows.iter().map(decode)) == expected
-            });
-        }
-    }
-}
-
-impl Drop for Postgres {
-    fn drop(&mut self) {
-        let _ =
-            nix::sys::signal::kill(Pid::from_raw(self.server.id().cast_signed()), Signal::SIGQUIT);
-        let _ = self.server.wait();
-    }
-}
-
-fn normalize_row(json: &str) -> String {
-    format!("{:?}", serde_json::from_str::<BTreeMap<String, Option<String>>>(json).unwrap())
-}
+use crate::server::{Postgres, count_store_rows};
 
 /// Returns the number of transactions that the replicator has committed.
 fn count_transactions(cluster: &TestCluster) -> u64 {
@@ -154,9 +35,7 @@ fn replicate_every_kind_of_change() {
     ));
     let _replicator = postgres.start_replicator(&cluster);
     postgres.wait_until_replicated(&cluster, &tables);
-    let get_slot = || postgres.run_sql("SELECT active_pid FROM pg_replication_slots WHERE active");
-    wait_until("the slot", || !get_slot().is_empty());
-    let slot = get_slot();
+    let sender_id = postgres.wait_for_sender();
     let changes = [
         r#"UPDATE keyed SET "c ""d" = 'new' WHERE a = 1; UPDATE whole SET a = 3 WHERE a = 2"#,
         "UPDATE keyed SET a = 9 WHERE a = 2; DELETE FROM whole WHERE ctid = '(0,1)'",
@@ -167,7 +46,7 @@ fn replicate_every_kind_of_change() {
         postgres.run_sql(sql);
         postgres.wait_until_replicated(&cluster, &tables);
     }
-    assert_eq!(get_slot(), slot, "one of the changes caused a snapshot");
+    assert_eq!(postgres.wait_for_sender(), sender_id, "one of the changes caused a snapshot");
     // The log does not have the rows that these give, so each causes a snapshot.
     for sql in [
         "UPDATE keyed SET a = 6 WHERE a = 3",
@@ -249,12 +128,14 @@ fn follow_partition_whose_replica_identity_differs_from_key_of_root() {
         postgres.run_sql(sql);
         postgres.wait_until_replicated(&cluster, &["parts"]);
     }
-    let get_slot = || postgres.run_sql("SELECT active_pid FROM pg_replication_slots WHERE active");
-    wait_until("the slot", || !get_slot().is_empty());
-    let slot = get_slot();
+    let sender_id = postgres.wait_for_sender();
     postgres.run_sql("UPDATE parts SET id = 15 WHERE id = 5");
     postgres.wait_until_replicated(&cluster, &["parts"]);
-    assert_eq!(get_slot(), slot, "an identity that has the key caused a snapshot");
+    assert_eq!(
+        postgres.wait_for_sender(),
+        sender_id,
+        "an identity that has the key caused a snapshot"
+    );
 }
 
 #[test]
@@ -337,4 +218,91 @@ fn copy_a_new_snapshot_into_a_restored_table() {
     postgres.run_sql("INSERT INTO items VALUES (2)");
     let _replicator = postgres.start_replicator(&cluster);
     postgres.wait_until_replicated(&cluster, &["items"]);
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn follow_changes_of_catalog_that_are_reverted_while_stopped() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE SCHEMA other;
+        CREATE TABLE numbers (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY, note text);
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE part_1 PARTITION OF parts FOR VALUES IN (1, 2);
+        CREATE TABLE other.events (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE events PARTITION OF other.events DEFAULT;
+        CREATE PUBLICATION everything FOR TABLES IN SCHEMA public WITH (publish_via_partition_root)",
+    );
+    for (table, sql) in [
+        ("numbers", "INSERT INTO numbers VALUES (1)"),
+        ("numbers", "ALTER TABLE numbers SET UNLOGGED; INSERT INTO numbers VALUES (2); ALTER TABLE numbers SET LOGGED"),
+        ("notes", "TRUNCATE notes; ALTER TABLE notes SET UNLOGGED; INSERT INTO notes VALUES (1); ALTER TABLE notes SET LOGGED"),
+        ("notes", "ALTER TABLE notes SET SCHEMA other; INSERT INTO other.notes VALUES (2); ALTER TABLE other.notes SET SCHEMA public"),
+        ("parts", "ALTER TABLE parts DETACH PARTITION part_1; ALTER TABLE part_1 SET SCHEMA other; INSERT INTO other.part_1 VALUES (1);
+            ALTER TABLE parts ATTACH PARTITION other.part_1 FOR VALUES IN (1, 2)"),
+        ("parts", "CREATE TABLE part_3 PARTITION OF parts FOR VALUES IN (3); INSERT INTO parts VALUES (2), (3); DROP TABLE part_3"),
+        ("events", "ALTER PUBLICATION everything SET TABLE other.events; ALTER PUBLICATION everything SET (publish_via_partition_root = false);
+            INSERT INTO events VALUES (1)"),
+        ("events", "ALTER PUBLICATION everything DROP TABLE other.events; INSERT INTO events VALUES (2);
+            ALTER PUBLICATION everything ADD TABLE other.events"),
+    ] {
+        postgres.run_sql(sql);
+        let _replicator = postgres.start_replicator(&cluster);
+        postgres.wait_until_replicated(&cluster, &[table]);
+    }
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn empty_tables_that_leave_publication() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE first AS SELECT 1 AS id; CREATE TABLE second AS SELECT 2 AS id;
+        CREATE PUBLICATION everything FOR TABLE first, second",
+    );
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["first", "second"]);
+    postgres.run_sql(
+        "ALTER TABLE second RENAME TO third; ALTER PUBLICATION everything DROP TABLE first",
+    );
+    postgres.wait_until_replicated(&cluster, &["third"]);
+    for table in ["first", "second"] {
+        assert_eq!(count_store_rows(&cluster, table), Some(Default::default()), "table={table}");
+    }
+    postgres.run_sql("DROP TABLE third");
+    wait_until("an empty table", || count_store_rows(&cluster, "third").unwrap().is_empty());
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn follow_unusual_names_and_keys_without_snapshots() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    let publishes_generated = postgres.run_sql("SHOW server_version_num").trim() >= "180000";
+    postgres.run_sql(&format!(
+        r#"CREATE TABLE members (team int, name text, folded text GENERATED ALWAYS AS (lower(name)) STORED,
+          PRIMARY KEY (team, folded));
+        INSERT INTO members VALUES (1, 'A'), (1, 'B');
+        CREATE TABLE empty (); CREATE TABLE items (id int PRIMARY KEY, note text);
+        CREATE PUBLICATION "It's, ""a\ $1 Feed" FOR ALL TABLES {}"#,
+        if publishes_generated { "WITH (publish_generated_columns = stored)" } else { "" }
+    ));
+    let mut options = postgres.build_options();
+    (options.publication, options.slot) = (r#"It's, "a\ $1 Feed"#.into(), "1_slot".into());
+    let _replicator = server::Replicator::start(&cluster, options);
+    let sender_id = postgres.wait_for_sender();
+    for sql in [
+        "INSERT INTO members VALUES (1, 'C'); INSERT INTO empty DEFAULT VALUES",
+        "GRANT SELECT ON items TO PUBLIC; CREATE INDEX ON items (note); CREATE TEMPORARY TABLE scratch (id int)",
+        "REINDEX INDEX CONCURRENTLY items_pkey",
+        "VACUUM FULL ANALYZE items",
+        "INSERT INTO items VALUES (1)",
+    ] {
+        postgres.run_sql(sql);
+    }
+    postgres.wait_until_replicated(&cluster, &["items"]);
+    assert_eq!(postgres.wait_for_sender(), sender_id, "one of the commands caused a snapshot");
+    assert_eq!(cluster.read_keys("pg/public.empty").len(), 1);
+    let members = count_store_rows(&cluster, "members").unwrap();
+    assert_eq!(members.len(), 3, "{members:?}");
+    assert!(members.keys().all(|row| row.contains("folded") == publishes_generated));
 }
