@@ -1,4 +1,4 @@
-# A damaged log just after a voter's removal stopped a group (partly open)
+# A damaged log just after a voter's removal stopped a group
 
 **Found by** the simulator, in seed 7203131. It was not repeated on real processes. Release 0.4.0 has the same rule.
 
@@ -15,13 +15,12 @@ with a *recovery* quorum of the pending membership, which is 3 of 3.
 act if the removal had never been appended, and also if it had been applied. So they intersect every quorum of either in a replica that has
 forgotten nothing. The `replication` model has the new rule.
 
-**Still open.** If the removed node is down too, two of four voters remain, and neither knows that the removal is committed.
-The group resumes when the removed node returns. A forced recovery onto the longest log
-keeps every committed entry. Syncing the commit index of a membership entry would shorten the window but not close it, since the
-follower may never receive that index. Closing it needs a removed voter to stay until a majority has synced that index, which was not implemented.
+**The second half.** If the removed node was down too, two of four voters remained, and neither knew that the removal was committed.
+A voter now leaves in two entries, as `zone-loss-during-move.md` describes. The second one carries the commit index of the first, so a quorum has synced
+that index before the node is gone.
 
 **Tests.** `elect_after_voter_removal_beside_a_damaged_log`, as a unit test and with the seed.
 `elect_no_leader_after_voter_removal_beside_a_damaged_log_and_a_reboot` shows that an unverified voter does not count toward that majority.
-`elect_without_the_removed_voter_beside_a_damaged_log` is expected to fail.
+`elect_without_the_removed_voter_beside_a_damaged_log` covers the second half.
 
 **Cost.** None.

@@ -15,6 +15,8 @@ pub enum Property {
     SingleLeader,
     /// Nothing that was applied or acknowledged is lost.
     NoAcknowledgedLoss,
+    /// After the loss of any one zone, the other replicas can elect a leader.
+    ZoneTolerance,
     /// Replicas that apply the same entries have the same state.
     ReplicaAgreement,
     /// No logged command fails an assertion.

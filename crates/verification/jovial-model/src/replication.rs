@@ -14,8 +14,13 @@ use crate::contains_bit;
 use crate::explore::{Model, Rules, Steps, assert_each_rule_needed, assert_safe};
 use crate::property::Property;
 
-/// The voters after 0, 1 and 2 membership entries: node 3 is promoted, and node 1 is removed.
-const VOTERS: [u8; 3] = [0b0111, 0b1111, 0b1101];
+/// The voters after 0, 1 and 2 membership entries.
+type VoterSets = [u8; 3];
+
+/// Node 3 is promoted, and then node 1 is removed.
+const SINGLE_STEPS: VoterSets = [0b0111, 0b1111, 0b1101];
+/// Node 3 replaces node 1 in one entry, and then node 1 replaces node 0.
+const JOINT_STEPS: VoterSets = [0b0111, 0b1101, 0b1110];
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
@@ -27,10 +32,12 @@ enum Rule {
     RequireVoter,
     RequireThreeVoters,
     RequireNoPendingMembership,
-    /// An entry that follows a membership entry needs a quorum of that membership too.
+    /// A leader with an unapplied membership entry needs a quorum of that membership too.
     CommitUnderBothMemberships,
     /// A candidate with an unapplied membership entry needs a quorum of that membership too.
     ElectUnderBothMemberships,
+    /// A learner campaigns too, without a vote of its own.
+    CampaignAsLearner,
     /// A recovering replica is trusted only once its rejoin entry is committed.
     CommitRejoinEntry,
 }
@@ -44,6 +51,9 @@ struct Scenario {
     max_crash_count: u8,
     max_disk_loss_count: u8,
     has_rejoins: bool,
+    voter_sets: VoterSets,
+    /// The sets of nodes whose loss must leave a candidate that can win.
+    zones: &'static [u8],
 }
 
 /// Each entry is twice its term, plus 1 for a membership entry.
@@ -95,16 +105,6 @@ struct Node {
     applied: u8,
 }
 
-impl Node {
-    fn get_voters(&self) -> u8 {
-        VOTERS[self.log.count_memberships(self.applied)]
-    }
-
-    fn get_pending_voters(&self) -> u8 {
-        VOTERS[self.log.count_memberships(self.log.length)]
-    }
-}
-
 #[derive(Clone, Copy, Default, Hash)]
 struct TermHistory {
     leader: u8,
@@ -148,20 +148,16 @@ enum Action {
     Elect { node: u8, supporter_mask: u8 },
     Crash(u8),
     LoseDisk(u8),
+    LoseZone,
 }
 
 /// Returns whether the `trusted` and the `recovering` supporters are a quorum of `voters`, as in
-/// `replica/quorum.rs`. `pending_voters` is the latest membership in the log.
-fn has_quorum(voters: u8, pending_voters: u8, trusted: u8, recovering: u8) -> bool {
-    let has_recovery_quorum = |voters: u8| {
-        let discount = (recovering & !trusted & voters).count_ones().max(1);
-        ((trusted | recovering) & voters).count_ones() >= voters.count_ones().div_ceil(2) + discount
-    };
-    let has_trusted_majority =
-        |voters: u8| (trusted & voters).count_ones() > voters.count_ones() / 2;
-    has_trusted_majority(voters)
-        || (has_recovery_quorum(voters)
-            && (has_trusted_majority(pending_voters) || has_recovery_quorum(pending_voters)))
+/// `replica/quorum.rs`.
+fn has_quorum(voters: u8, trusted: u8, recovering: u8) -> bool {
+    let discount = (recovering & !trusted & voters).count_ones().max(1);
+    (trusted & voters).count_ones() > voters.count_ones() / 2
+        || ((trusted | recovering) & voters).count_ones()
+            >= voters.count_ones().div_ceil(2) + discount
 }
 
 fn select_nodes(predicate: impl Fn(usize) -> bool) -> u8 {
@@ -213,6 +209,40 @@ fn append_entry(state: &mut State, id: usize, is_membership: bool) -> u8 {
 }
 
 impl Scenario {
+    fn get_voters(&self, node: &Node) -> u8 {
+        self.voter_sets[node.log.count_memberships(node.applied)]
+    }
+
+    fn get_pending_voters(&self, node: &Node) -> u8 {
+        self.voter_sets[node.log.count_memberships(node.log.length)]
+    }
+
+    /// Returns whether the nodes of `supporter_mask` elect the node `id`.
+    fn can_elect(&self, rules: Rules<Rule>, state: &State, id: usize, supporter_mask: u8) -> bool {
+        let candidate = state.nodes[id];
+        let (voters, pending_voters) =
+            (self.get_voters(&candidate), self.get_pending_voters(&candidate));
+        let candidates = if rules.has(CampaignAsLearner) { u8::MAX } else { voters };
+        let is_current = |it: usize| {
+            state.nodes[it].log.get_last_position() <= candidate.log.get_last_position()
+        };
+        let recovering = supporter_mask & select_nodes(|it| state.nodes[it].is_recovering);
+        let trusted = supporter_mask & !recovering;
+        contains_bit(supporter_mask & candidates, id)
+            && supporter_mask & !((voters | pending_voters | 1 << id) & select_nodes(is_current))
+                == 0
+            && has_quorum(voters, trusted, recovering)
+            && (has_quorum(pending_voters, trusted, recovering)
+                || !rules.has(ElectUnderBothMemberships))
+    }
+
+    fn survives_each_zone(&self, rules: Rules<Rule>, state: &State) -> bool {
+        self.zones.iter().all(|zone| {
+            let mut supporter_masks = (0..1u8 << self.node_count).filter(|mask| mask & zone == 0);
+            supporter_masks.any(|mask| (0..4).any(|id| self.can_elect(rules, state, id, mask)))
+        })
+    }
+
     fn add_leader_steps(
         &self,
         rules: Rules<Rule>,
@@ -226,9 +256,10 @@ impl Scenario {
         let is_ready = node.term == 1 || node.log.get_term(node.applied) == node.term;
         let membership_count = node.log.count_memberships(node.log.length);
         let can_change = is_ready
-            && node.get_voters() == node.get_pending_voters()
+            && contains_bit(self.get_voters(&node), id)
+            && self.get_voters(&node) == self.get_pending_voters(&node)
             && membership_count < self.max_membership_count
-            && id != 1;
+            && (id != 1 || self.voter_sets != SINGLE_STEPS);
         if state.entry_count < self.max_entry_count {
             steps.add(Action::AppendCommand(id as u8), |next| _ = append_entry(next, id, false));
             if can_change {
@@ -245,9 +276,8 @@ impl Scenario {
             let mut trusted = select_nodes(|it| history.matched[it] >= index);
             let mut recovering = select_nodes(|it| history.recovering_matched[it] >= index);
             *(if node.is_recovering { &mut recovering } else { &mut trusted }) |= own;
-            let entry_voters = VOTERS[node.log.count_memberships(index - 1)];
-            if has_quorum(node.get_voters(), node.get_pending_voters(), trusted, recovering)
-                && (has_quorum(entry_voters, entry_voters, trusted, recovering)
+            if has_quorum(self.get_voters(&node), trusted, recovering)
+                && (has_quorum(self.get_pending_voters(&node), trusted, recovering)
                     || !rules.has(CommitUnderBothMemberships))
             {
                 let mut next = *state;
@@ -271,11 +301,11 @@ impl Scenario {
         steps: &mut Steps<'_, State>,
     ) {
         let node = state.nodes[id];
-        let voters = node.get_voters();
+        let voters = self.get_voters(&node);
         if (node.is_recovering && rules.has(RequireTrustedFollower))
             || (!contains_bit(voters, id) && rules.has(RequireVoter))
             || (voters.count_ones() != 3 && rules.has(RequireThreeVoters))
-            || (voters != node.get_pending_voters() && rules.has(RequireNoPendingMembership))
+            || (voters != self.get_pending_voters(&node) && rules.has(RequireNoPendingMembership))
         {
             return;
         }
@@ -386,32 +416,13 @@ impl Scenario {
         steps: &mut Steps<'_, State>,
     ) {
         let candidate = state.nodes[id];
-        if state.latest_term == self.term_count
-            || candidate.is_leader
-            || !contains_bit(candidate.get_voters(), id)
-        {
+        if state.latest_term == self.term_count || candidate.is_leader {
             return;
         }
-        for supporter_mask in (0..1u8 << self.node_count).filter(|mask| {
-            contains_bit(*mask, id)
-                && mask & !(candidate.get_voters() | candidate.get_pending_voters()) == 0
-        }) {
+        for supporter_mask in
+            (0..1u8 << self.node_count).filter(|mask| self.can_elect(rules, state, id, *mask))
+        {
             let supporters = || (0..4).filter(|it| contains_bit(supporter_mask, *it));
-            let is_current = supporters().all(|it| {
-                state.nodes[it].log.get_last_position() <= candidate.log.get_last_position()
-            });
-            let recovering = supporter_mask & select_nodes(|it| state.nodes[it].is_recovering);
-            let (voters, pending_voters) = (candidate.get_voters(), candidate.get_pending_voters());
-            let trusted = supporter_mask & !recovering;
-            let has_pending_quorum =
-                has_quorum(pending_voters, pending_voters, trusted, recovering)
-                    || !rules.has(ElectUnderBothMemberships);
-            if !is_current
-                || !has_quorum(voters, pending_voters, trusted, recovering)
-                || !has_pending_quorum
-            {
-                continue;
-            }
             let mut next = State { latest_term: state.latest_term + 1, ..*state };
             for supporter in supporters() {
                 let node = &mut next.nodes[supporter];
@@ -443,6 +454,9 @@ impl Model for Scenario {
     }
 
     fn add_steps(&self, rules: Rules<Rule>, state: &State, steps: &mut Steps<'_, State>) {
+        if !self.survives_each_zone(rules, state) {
+            steps.push(Action::LoseZone, *state, Some(Property::ZoneTolerance));
+        }
         for id in 0..self.node_count {
             let node = state.nodes[id];
             if node.is_leader {
@@ -519,6 +533,8 @@ const ELECTIONS: Scenario = Scenario {
     max_crash_count: 1,
     max_disk_loss_count: 1,
     has_rejoins: false,
+    voter_sets: SINGLE_STEPS,
+    zones: &[],
 };
 const FOUR_TERMS: Scenario = Scenario { term_count: 4, ..ELECTIONS };
 const PROMOTION: Scenario = Scenario {
@@ -529,8 +545,19 @@ const PROMOTION: Scenario = Scenario {
     max_crash_count: 0,
     max_disk_loss_count: 1,
     has_rejoins: true,
+    ..ELECTIONS
 };
 const REPLACEMENT: Scenario = Scenario { max_entry_count: 3, max_membership_count: 2, ..PROMOTION };
+const JOINT_REPLACEMENT: Scenario = Scenario { voter_sets: JOINT_STEPS, ..REPLACEMENT };
+/// Nodes 1 and 3 share a zone.
+const MOVE_IN_ZONE: Scenario = Scenario {
+    term_count: 3,
+    max_entry_count: 3,
+    max_disk_loss_count: 0,
+    voter_sets: JOINT_STEPS,
+    zones: &[0b0001, 0b1010, 0b0100],
+    ..PROMOTION
+};
 
 #[test]
 fn keep_applied_entries_across_elections() {
@@ -549,12 +576,30 @@ fn keep_applied_entries_across_promotion_and_removal() {
 }
 
 #[test]
+fn keep_applied_entries_across_joint_replacements() {
+    assert_safe(JOINT_REPLACEMENT);
+    assert_safe(Scenario { voter_sets: [0b0011, 0b1100, 0b0111], ..JOINT_REPLACEMENT });
+}
+
+#[test]
+fn survive_the_loss_of_any_zone_at_each_step_of_a_move() {
+    assert_safe(MOVE_IN_ZONE);
+}
+
+#[test]
+#[should_panic(expected = "ZoneTolerance")]
+fn find_the_zone_whose_loss_stops_a_move_in_single_steps() {
+    assert_safe(Scenario { voter_sets: SINGLE_STEPS, ..MOVE_IN_ZONE });
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn keep_applied_entries_at_larger_bounds() {
     assert_safe(Scenario { has_rejoins: true, ..FOUR_TERMS });
     assert_safe(Scenario { term_count: 3, ..PROMOTION });
     assert_safe(Scenario { max_crash_count: 1, ..PROMOTION });
     assert_safe(Scenario { max_entry_count: 4, ..REPLACEMENT });
+    assert_safe(Scenario { term_count: 3, voter_sets: JOINT_STEPS, ..PROMOTION });
 }
 
 #[test]
@@ -567,6 +612,7 @@ fn fail_without_each_rule() {
             &[SendNoticeAfterLeaderSync, CommitAfterFollowerSync, RequireTrustedFollower],
         ),
         (FOUR_TERMS, property, &[RequireEqualTerms]),
+        (MOVE_IN_ZONE, Property::ZoneTolerance, &[CampaignAsLearner]),
         (
             PROMOTION,
             property,

@@ -226,7 +226,7 @@ impl Leader {
                 progress.map_or(core.log.synced_index(), Progress::matched) >= *index
             };
             core.log.contains(Position { term: core.term, index: *index })
-                && quorum.can_commit(*index, self.list_supporters(core, has_entry))
+                && quorum.is_reached(self.list_supporters(core, has_entry))
         };
         let candidates =
             self.followers.values().map(Progress::matched).chain([core.log.synced_index()]);
@@ -255,6 +255,7 @@ impl Leader {
     /// Returns whether `LeaderReady` is due.
     pub fn become_ready(&mut self, core: &mut RaftCore) -> bool {
         let is_due = !self.is_ready
+            && core.is_voter()
             && self.transferee.is_none()
             && core.log.applied().index >= self.ready_index;
         if is_due {
@@ -387,8 +388,12 @@ impl Leader {
     }
 
     /// Returns `false` if the leader must step down, because no quorum answers any more or another
-    /// would be much faster. On such slow links, a transfer would time out.
+    /// would be much faster. On such slow links, a transfer would time out. A learner steps down once
+    /// a quorum has its log.
     pub fn tick(&mut self, core: &RaftCore, node_state: &mut NodeState) -> bool {
+        if !core.is_voter() && core.log.applied().index >= self.ready_index {
+            return false;
+        }
         let recent_commit = self.recent_commits[1];
         self.age_ticks = self.age_ticks.saturating_add(1);
         self.transfer_ticks = self.transfer_ticks.saturating_add(1);

@@ -67,6 +67,12 @@ impl Membership {
         next
     }
 
+    /// Returns the membership whose voters are `voters`, and in which every other member is a learner.
+    pub fn with_voters(&self, voters: &[NodeId]) -> Self {
+        let others = self.nodes().filter(|node| !voters.contains(node));
+        others.fold(Self::from_voters(voters), |membership, node| membership.with_learner(node))
+    }
+
     pub fn with_learner(&self, node: NodeId) -> Self {
         let mut next = self.without(node);
         next.learners.push(node);

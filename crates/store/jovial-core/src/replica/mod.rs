@@ -11,7 +11,7 @@
 //! | `leader`, `placement`, `candidate`, `follower` | The roles |
 //! | `raft_core`, `progress`, `quorum`, `log` | The state that the roles work on |
 //!
-//! A membership takes effect when its entry is applied, and changes by one node at a time.
+//! A membership takes effect when its entry is applied, and until then needs its own quorum beside the earlier one.
 //!
 //! # Guarantees
 //!

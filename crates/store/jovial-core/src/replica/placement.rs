@@ -1,8 +1,9 @@
 //! Moves a group toward its target, one safe step at a time.
 //!
-//! A node joins as a learner and is promoted when it has caught up. Only then is another voter
-//! removed. A leader never removes itself: it transfers its leadership first. The target's own learners
-//! join last, and are not promoted.
+//! A node joins as a learner. When all new voters have caught up, one entry promotes them and demotes
+//! those that leave, so the group survives every fault that both its start and its target survive. The
+//! next entry removes a demoted voter, and so tells a quorum that it is no longer needed. A leader that
+//! leaves transfers its leadership first. The target's own learners join last, and are not promoted.
 
 use jovial_types::NodeId;
 
@@ -88,20 +89,7 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
     if let Some(missing) = target.iter().find(|node| !current.contains(**node)) {
         return Some(current.with_learner(*missing));
     }
-    let is_reliable = |node| {
-        node == core.node || (leader.is_caught_up(core, node) && node_state.is_peer_healthy(node))
-    };
-    let mut surplus: Vec<NodeId> =
-        current.voters.iter().copied().filter(|node| !target.contains(node)).collect();
-    surplus.retain(|node| *node != core.node && current.voters.len() > target.len());
-    surplus.sort_by_key(|node| is_reliable(*node));
-    let removals = surplus.iter().map(|node| current.without(*node));
-    let ready_learners =
-        current.learners.iter().filter(|node| target.contains(node) && is_reliable(**node));
-    let mut candidates = removals.chain(ready_learners.map(|node| current.with_voter(*node)));
-    let next = candidates.find(|next| {
-        next.voters.iter().filter(|node| is_reliable(**node)).count() > next.voters.len() / 2
-    });
+    let next = plan_voters(leader, core, node_state).map(|voters| current.with_voters(&voters));
     // One copy at a time ends soonest, and a change of leader repeats only that one. A voter that
     // is missing goes first, and a learner that is down holds up no other.
     let mut missing_learners = core.target.learners.iter().filter(|node| !current.contains(**node));
@@ -110,4 +98,37 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
     let is_complete = target.iter().all(|node| current.voters.contains(node))
         && !current.learners.iter().any(is_copying);
     next.or_else(|| Some(current.with_learner(*missing_learners.find(|_| is_complete)?)))
+}
+
+/// Returns the next voters on the way to the target, all of whose voters are members.
+fn plan_voters(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> Option<Vec<NodeId>> {
+    let (current, target) = (&core.membership.voters, &core.target.voters);
+    let is_reliable = |node: &NodeId| {
+        *node == core.node
+            || (leader.is_caught_up(core, *node) && node_state.is_peer_healthy(*node))
+    };
+    let (staying, mut leaving): (Vec<NodeId>, Vec<_>) =
+        current.iter().partition(|node| target.contains(node));
+    let joining = target.iter().copied().filter(|node| !current.contains(node));
+    let (ready, unready): (Vec<NodeId>, Vec<_>) = joining.partition(is_reliable);
+    let voters = if unready.is_empty() {
+        let can_succeed = |node: &NodeId| is_reliable(node) && node_state.is_peer_stable(*node);
+        let should_wait = leaving.contains(&core.node)
+            && (staying.iter().any(can_succeed) || !ready.iter().any(can_succeed));
+        if should_wait || (leaving.is_empty() && ready.is_empty()) {
+            return None;
+        }
+        target.clone()
+    } else {
+        // A part of the change could put a majority into one zone. It is made only where it costs no
+        // redundancy: in place of a voter that is down, or in a group that survives no fault.
+        let promoted = *ready.first()?;
+        match leaving.iter().position(|it| *it != core.node && !node_state.is_reachable(*it)) {
+            Some(index) => leaving[index] = promoted,
+            None if current.len() < 3 => leaving.push(promoted),
+            None => return None,
+        }
+        [staying, leaving].concat()
+    };
+    (voters.iter().filter(|node| is_reliable(node)).count() > voters.len() / 2).then_some(voters)
 }

@@ -16,23 +16,18 @@ pub struct Quorum<'a> {
 }
 
 impl Quorum<'_> {
-    /// Returns whether `supporters` may confirm a leader.
+    /// Returns whether `supporters` may confirm a leader, or commit an entry that they have synced.
     ///
-    /// Other replicas may have applied a pending membership already. Its majorities are only known
-    /// to share one voter with ours, and that one may be stale, so a recovery quorum must be a quorum
-    /// of that membership too, of either kind.
+    /// They must be a quorum of the applied membership and of each pending one. Other replicas may have
+    /// applied that already, and its quorums need not intersect those of the earlier voters.
     pub fn is_reached(&self, supporters: impl Iterator<Item = (NodeId, Trust)> + Clone) -> bool {
-        has_trusted_majority(self.voters, supporters.clone())
-            || (has_recovery_quorum(self.voters, supporters.clone())
-                && self.pending.last().is_none_or(|next| {
-                    Quorum { voters: &next.membership.voters, pending: &[] }.is_reached(supporters)
-                }))
+        self.list_voter_sets().all(|voters| {
+            has_trusted_majority(voters, supporters.clone())
+                || has_recovery_quorum(voters, supporters.clone())
+        })
     }
 
     /// Returns whether `supporters` may elect a candidate whose log ends at `last_index`.
-    ///
-    /// It needs a quorum of a pending membership too. A leader may have applied that one, and with
-    /// one wiped disk its quorum need not meet a majority of the earlier voters.
     ///
     /// Unless an operator has vouched, the first election takes every voter, so one that cannot
     /// remember an election has lost its disk.
@@ -41,7 +36,7 @@ impl Quorum<'_> {
         last_index: u64,
         supporters: impl Iterator<Item = (NodeId, Trust)> + Clone,
     ) -> bool {
-        self.can_commit(last_index + 1, supporters.clone())
+        self.is_reached(supporters.clone())
             && (last_index > 1
                 || supporters.clone().count() == self.voters.len()
                 || has_trusted_majority(self.voters, supporters))
@@ -49,8 +44,12 @@ impl Quorum<'_> {
 
     /// Returns the voters of the applied membership and of the pending ones.
     pub fn list_electors(&self) -> BTreeSet<NodeId> {
-        let pending = self.pending.iter().flat_map(|pending| &pending.membership.voters);
-        self.voters.iter().chain(pending).copied().collect()
+        self.list_voter_sets().flatten().copied().collect()
+    }
+
+    fn list_voter_sets(&self) -> impl Iterator<Item = &[NodeId]> {
+        let pending = self.pending.iter().map(|pending| &pending.membership.voters[..]);
+        std::iter::once(self.voters).chain(pending)
     }
 
     /// Returns whether an entry is safe once `leader` and `follower` have synced it, if both are trusted.
@@ -58,23 +57,6 @@ impl Quorum<'_> {
         self.voters.len() == 3
             && self.pending.is_empty()
             && [leader, follower].iter().all(|node| self.voters.contains(node))
-    }
-
-    /// Returns whether entry `index` is safe once `supporters` have synced it.
-    ///
-    /// An entry that follows a membership entry also needs a quorum of that membership. Otherwise
-    /// the loss of one disk could leave it on no replica of some later quorum.
-    pub fn can_commit(
-        &self,
-        index: u64,
-        supporters: impl Iterator<Item = (NodeId, Trust)> + Clone,
-    ) -> bool {
-        let mut preceding = self.pending.iter().filter(|pending| pending.index < index);
-        self.is_reached(supporters.clone())
-            && preceding.all(|pending| {
-                let quorum = Quorum { voters: &pending.membership.voters, pending: &[] };
-                quorum.is_reached(supporters.clone())
-            })
     }
 }
 

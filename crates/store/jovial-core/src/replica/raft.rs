@@ -179,7 +179,7 @@ impl Raft {
         self.core.membership = next;
         match &mut self.role {
             Role::Leader(leader) if self.core.is_voter() => leader.update_followers(&self.core),
-            // A leader can inherit the entry that removes it.
+            // A leader can inherit the entry that demotes it, and appends one if no voter can succeed it.
             Role::Leader(_) => self.resign(),
             // It asked other voters than those that count now.
             Role::Candidate(_) => self.become_follower(self.core.term),
@@ -312,7 +312,9 @@ impl Raft {
             }
         }
         self.jitter = node_state.random.random();
-        self.campaign(VoteKind::PreVote);
+        if self.core.is_voter() {
+            self.campaign(VoteKind::PreVote);
+        }
         if let (Role::Candidate(previous), Role::Candidate(next)) = (previous_role, &mut self.role)
             && next.is_pre_vote()
         {
@@ -321,11 +323,11 @@ impl Raft {
     }
 
     pub fn campaign(&mut self, kind: VoteKind) {
-        // Majorities are known to intersect only across one membership change, so all committed ones must be applied.
+        // A committed change must be applied first, since it may have demoted this replica.
         let commit = self.core.log.commit().index;
         let is_current =
             self.core.log.pending_memberships().iter().all(|pending| pending.index > commit);
-        if self.core.is_voter() && is_current && self.core.log.last() >= self.core.vote_floor {
+        if is_current && self.core.log.last() >= self.core.vote_floor {
             self.role = Role::Candidate(Candidate::new(&mut self.core, kind));
             // Votes wait for syncs, and a repeated campaign would discard them. A pre-vote costs nothing.
             self.timer = ElectionTimer::new(if kind == VoteKind::PreVote {
@@ -352,8 +354,10 @@ impl Raft {
     }
 
     pub fn handle_timeout_now(&mut self, origin: Origin, node_state: &NodeState) {
-        let is_able =
-            self.core.log.is_synced() && self.core.is_trusted() && self.is_fit_to_lead(node_state);
+        let is_able = self.core.is_voter()
+            && self.core.log.is_synced()
+            && self.core.is_trusted()
+            && self.is_fit_to_lead(node_state);
         if is_able && origin.term == self.core.term && matches!(self.role, Role::Follower(_)) {
             self.campaign(VoteKind::Transfer);
         }
@@ -455,6 +459,16 @@ impl Raft {
         // It may be of a membership entry that this replica must apply before any election can succeed.
         if !is_granted && self.as_leader().is_none() {
             self.core.log.commit_if_present(request.commit);
+        }
+        // The candidate takes this learner for a voter, and may be unable to win without it. So the
+        // learner leads until the voters have its longer log.
+        if is_later
+            && !is_granted
+            && self.core.membership.learners.contains(&self.core.node)
+            && self.core.log.is_synced()
+            && matches!(self.role, Role::Follower(_))
+        {
+            self.campaign(VoteKind::PreVote);
         }
     }
 

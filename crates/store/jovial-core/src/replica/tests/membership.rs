@@ -1,16 +1,27 @@
+use bytes::Bytes;
 use jovial_types::NodeId;
 
 use super::cluster::{Cluster, GROUP, has_entry};
 use crate::replica::membership::Membership;
-use crate::replica::{EntryKind, GroupLog, ReplicaState, Trust};
+use crate::replica::{Entry, EntryKind, GroupLog, ReplicaState, Trust};
 
 /// Returns a cluster of voters 1 to 3, whose leader has just appended the promotion of node 4.
+/// Node 2 is to be removed next.
 fn start_promotion() -> Cluster {
-    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let mut cluster = start_change(&[1, 2, 3, 4]);
     cluster.set_target(&[1, 3, 4], false);
+    cluster
+}
+
+/// Returns a cluster of voters 1 to 3, whose leader has just appended the entry that makes node 4 a voter.
+fn start_change(target: &[u32]) -> Cluster {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.set_target(target, false);
     for _ in 0..5000 {
         let last = cluster.nodes[&1].log.entries.last().unwrap();
-        if last.kind == EntryKind::Membership && Membership::from_entry(last).voters.len() == 4 {
+        if last.kind == EntryKind::Membership
+            && Membership::from_entry(last).voters.contains(&NodeId(4))
+        {
             return cluster;
         }
         cluster.run_for(1);
@@ -30,14 +41,17 @@ fn commit_after_membership_entry_only_with_new_majority() {
 
 #[test]
 fn keep_acknowledged_entry_across_promotion_and_disk_loss() {
-    for recipients in [&[2][..], &[2, 3], &[2, 4], &[3, 4]] {
-        let mut cluster = start_promotion();
+    let promotions =
+        [&[2][..], &[2, 3], &[2, 4], &[3, 4]].map(|it| (start_promotion(), it, it.len() - 1));
+    let replacements = [(&[2][..], 0), (&[4], 1), (&[2, 4], 1)]
+        .map(|(recipients, count)| (start_change(&[1, 3, 4]), recipients, count));
+    for (mut cluster, recipients, expected_count) in promotions.into_iter().chain(replacements) {
         cluster.propose("first");
         cluster.run_filtered(4, |_, to, message| {
             recipients.contains(&to) || !has_entry(message, "first")
         });
         let acknowledged = cluster.nodes[&1].commands.clone();
-        assert_eq!(acknowledged.len(), recipients.len() - 1);
+        assert_eq!(acknowledged.len(), expected_count);
 
         cluster.network.clear();
         cluster.start_node(1, GroupLog::default(), None);
@@ -52,6 +66,25 @@ fn keep_acknowledged_entry_across_promotion_and_disk_loss() {
         );
         assert_eq!(applied.last().unwrap(), "second");
     }
+}
+
+/// Node 1 alone has the entry that replaces node 2 by node 4, and so needs the vote of node 3 or 4.
+/// Node 3 has led a later term, whose first entry reached only node 4, and has then failed.
+#[test]
+fn elect_after_a_lost_leader_left_the_longest_log_on_a_learner() {
+    let mut cluster = start_change(&[1, 3, 4]);
+    cluster.network.clear();
+    let term = cluster.get_status(1).term + 1;
+    let mut log = cluster.nodes[&4].log.clone();
+    let index = log.entries.last().unwrap().index + 1;
+    log.entries.push(Entry { index, term, kind: EntryKind::Empty, data: Bytes::new() });
+    (log.state.term, log.state.vote) = (term, None);
+    cluster.start_node(4, log, None);
+    cluster.start_node(1, cluster.nodes[&1].log.clone(), None);
+    cluster.run_without(5000, 3);
+    cluster.propose("first");
+    cluster.run_without(100, 3);
+    assert_eq!(cluster.nodes[&1].commands, ["first"]);
 }
 
 #[test]
@@ -76,8 +109,7 @@ fn wait_for_operator_if_two_wiped_voters_take_group_for_new() {
 /// 4. Node 3 would have the latest term, win the next election, and replace that entry.
 #[test]
 fn elect_only_with_quorum_of_pending_membership() {
-    let mut cluster = start_promotion();
-    cluster.set_target(&[1, 2, 3, 4], false);
+    let mut cluster = start_change(&[1, 2, 3, 4]);
     cluster.run_filtered(2, |_, to, _| to != 3);
     let count_voters = |cluster: &Cluster, id| {
         cluster.get_status(id).members.iter().filter(|it| it.is_voter).count()
@@ -128,7 +160,7 @@ fn withhold_first_vote_until_initial_voter_has_first_entry() {
 }
 
 /// Returns a cluster that has replaced voter 2 by node 4, and then committed "first" without node 3.
-/// Node 4 has restarted with a commit index below the removal. Node 1 has lost the entries after
+/// Node 4 has restarted with the commit index of its last write. Node 1 has lost the entries after
 /// the first, and its `vote_floor` is an entry that no other node received.
 fn damage_leader_log_after_voter_removal() -> Cluster {
     let mut cluster = start_promotion();
@@ -172,9 +204,7 @@ fn elect_no_leader_after_voter_removal_beside_a_damaged_log_and_a_reboot() {
     assert_eq!(cluster.find_leader(), None);
 }
 
-/// An open bug: see `journal/bugs/damaged-log-after-voter-removal.md`.
 #[test]
-#[should_panic(expected = "two trusted voters of three elected no leader")]
 fn elect_without_the_removed_voter_beside_a_damaged_log() {
     let mut cluster = damage_leader_log_after_voter_removal();
     cluster.run_without(5000, 2);
@@ -184,6 +214,9 @@ fn elect_without_the_removed_voter_beside_a_damaged_log() {
 #[test]
 fn force_the_longest_log_without_the_removed_voter_beside_a_damaged_log() {
     let mut cluster = damage_leader_log_after_voter_removal();
+    let mut log = cluster.nodes[&3].log.clone();
+    log.state.trust = Trust::Unverified;
+    cluster.start_node(3, log, None);
     cluster.run_without(5000, 2);
     assert!(cluster.get_node(4).host.force_sole_voter(GROUP));
     cluster.run_without(10_000, 2);

@@ -10,3 +10,4 @@ mod malformed;
 mod membership;
 mod narrow_links;
 mod slow_links;
+mod zones;
