@@ -357,3 +357,40 @@ async fn keep_memory_limit_under_overload_of_large_requests() {
         "the node exceeds its memory limit: idle_bytes={idle_bytes}, peak_bytes={peak_bytes}"
     );
 }
+
+/// See journal/bugs/reads-lack-flow-control.md.
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_memory_limit_when_one_write_wakes_many_forwarded_listens() {
+    const LIMIT_BYTES: u64 = 256 << 20;
+    let cluster = TestCluster::start_with(6, |options| {
+        options.store_arguments.push(format!("--memory-limit={LIMIT_BYTES}B"));
+    });
+    cluster.run(&["collection", "create", "acme/documents"]);
+    let open_table = async || {
+        let client = connect(&cluster).await;
+        let lease = client.open_lease(LeaseOptions::new(OwnerKind::Session, "test")).await.unwrap();
+        (lease, client.resolve_collection("acme/documents").await.unwrap())
+    };
+    let mut listens = Vec::new();
+    for _ in 0..24 {
+        let (lease, table) = open_table().await;
+        let start =
+            jovial_client::ListenStart::After(lease.client().get_timestamp().await.unwrap());
+        let targets = [jovial_client::ReadTarget::all(&table)];
+        for listen in join_all((0..40).map(|_| lease.listen(&targets, start))).await {
+            let mut listen = listen.unwrap();
+            listens.push(tokio::spawn(async move {
+                while listen.next_batch().await.unwrap().updates.is_empty() {}
+            }));
+        }
+    }
+    let (lease, table) = open_table().await;
+    let mut transaction = lease.begin_transaction();
+    transaction.write(&table, b"key", &vec![0; 1_000_000], 1);
+    transaction.commit().await.unwrap();
+    futures::future::try_join_all(listens).await.unwrap();
+    let peaks = cluster.nodes.iter().map(|node| read_memory_field(node.pid(), "VmHWM:").unwrap());
+    let peak_bytes = peaks.max().unwrap();
+    println!("peak_bytes={peak_bytes}");
+    assert!(peak_bytes <= LIMIT_BYTES, "a node exceeds its memory limit: peak_bytes={peak_bytes}");
+}

@@ -76,7 +76,11 @@ impl Client {
             answers.iter().map(|(entry, status)| self.list_connections(entry, status));
         let connections = futures::future::join_all(connections).await;
         let (mut processes, mut connected) = (Vec::new(), BTreeSet::new());
-        let cluster_version = self.router().get_topology().get_cluster_version();
+        // The topology shows no version below the oldest that this release supports.
+        let versions = answers.iter().flat_map(|(_, status)| status).map(|it| it.cluster_version);
+        let unsupported_version = versions.filter(|it| *it < ClusterVersion::OLDEST).min();
+        let cluster_version =
+            unsupported_version.unwrap_or(self.router().get_topology().get_cluster_version());
         let mut target_version = cluster_version;
         for ((entry, _), answer) in answers.iter().zip(connections) {
             let version = match answer {

@@ -153,6 +153,8 @@ pub enum Input {
     Page {
         caller: Caller,
         result: jovial_types::Result<ReadPage>,
+        /// The page's share of the memory of those that wait for the plane.
+        permit: Option<Permit>,
     },
     Log(LogEvent),
     Storage(StorageEvent),

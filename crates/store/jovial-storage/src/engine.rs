@@ -67,6 +67,8 @@ pub(crate) struct Metrics {
     pub free_disk_bytes: AtomicU64,
     /// The input that each running compaction may consume.
     pub compaction_bytes_per_sec: AtomicU64,
+    /// The memory that writes have added to memtables, or copied because a read had pinned it.
+    pub memtable_input_bytes: AtomicU64,
     pub flushed_bytes: AtomicU64,
     pub compacted_bytes: AtomicU64,
     pub corruption_count: AtomicU64,
@@ -199,6 +201,9 @@ impl Engine {
         let group = self.shared.get_group(group_id);
         let mut state = group.state.lock();
         let queue_archive_task = |task| self.shared.archive_queue.push(group_id, task);
+        let record_input = |byte_count| {
+            _ = self.shared.metrics.memtable_input_bytes.fetch_add(byte_count, Relaxed)
+        };
         match command {
             StorageCommand::ArchiveEntries { entries, is_required } => {
                 queue_archive_task(ArchiveTask::Store { entries, is_required })
@@ -239,10 +244,10 @@ impl Engine {
                 state.damaged_copies.record_ignored_command(&command)
             }
             StorageCommand::Write { collection, timestamp, rows } => {
-                state.write(Owner::Collection(collection), timestamp, &rows);
+                record_input(state.write(Owner::Collection(collection), timestamp, &rows));
             }
             StorageCommand::Stage { stage, timestamp, rows } => {
-                state.write(Owner::Stage(stage), timestamp, &rows);
+                record_input(state.write(Owner::Stage(stage), timestamp, &rows));
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
                 state.record_stage_commit(stage, collection);

@@ -97,12 +97,13 @@ impl Group {
 }
 
 impl GroupState {
-    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &Rows) {
+    /// Returns the bytes that it has added or copied.
+    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &Rows) -> u64 {
         self.ingested_bytes += rows.byte_count() as u64;
         if let Owner::Collection(collection) = owner {
             self.live_sizes.record_write(collection, rows.byte_count() as u64);
         }
-        self.active.write(owner, timestamp, rows.as_bytes());
+        self.active.write(owner, timestamp, rows.as_bytes())
     }
 
     pub fn advance_sinces(&mut self, advanced: &[(CollectionId, Timestamp)]) {

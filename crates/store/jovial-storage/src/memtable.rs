@@ -29,7 +29,8 @@ struct OwnerSegments {
 }
 
 impl OwnerSegments {
-    fn push(&mut self, timestamp: Timestamp, rows: &[u8], segment_bytes: usize) {
+    /// Returns the bytes that it has added or copied.
+    fn push(&mut self, timestamp: Timestamp, rows: &[u8], segment_bytes: usize) -> u64 {
         if self.tail.row_bytes() + rows.len() > segment_bytes && self.tail.row_bytes() > 0 {
             let capacity = segment_bytes.max(rows.len());
             let tail = std::mem::replace(&mut self.tail, Segment::with_capacity(capacity).into());
@@ -38,8 +39,11 @@ impl OwnerSegments {
             self.count_bytes();
         }
         let other_bytes = self.byte_count.saturating_sub(self.tail.memory_bytes());
+        let copied_bytes =
+            if Arc::strong_count(&self.tail) > 1 { self.tail.memory_bytes() } else { 0 };
         Arc::make_mut(&mut self.tail).push(timestamp, rows);
         self.byte_count = other_bytes + self.tail.memory_bytes();
+        copied_bytes + rows.len() as u64
     }
 
     fn concatenate_small_segments(&mut self, segment_bytes: usize) {
@@ -90,13 +94,16 @@ impl Memtable {
         self.owners.is_empty() && self.edits.is_empty()
     }
 
-    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &[u8]) {
-        if !rows.is_empty() {
-            let segments = self.owners.entry(owner).or_default();
-            self.byte_count -= segments.byte_count;
-            segments.push(timestamp, rows, self.segment_bytes);
-            self.byte_count += segments.byte_count;
+    /// Returns the bytes that it has added or copied.
+    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &[u8]) -> u64 {
+        if rows.is_empty() {
+            return 0;
         }
+        let segments = self.owners.entry(owner).or_default();
+        self.byte_count -= segments.byte_count;
+        let input_bytes = segments.push(timestamp, rows, self.segment_bytes);
+        self.byte_count += segments.byte_count;
+        input_bytes
     }
 
     fn remove_owner(&mut self, owner: Owner) -> Option<OwnerSegments> {

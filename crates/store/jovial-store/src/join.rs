@@ -199,7 +199,7 @@ async fn probe_release(node: &Node, address: &str) -> Result<PeerRelease> {
             if status.cluster_version < ClusterVersion::OLDEST =>
         {
             Err(Error::invalid(format!(
-                "its upgrade needs `jovial upgrade finalize`: address={address}, release={}, cluster_version={}",
+                "run `jovial upgrade finalize` with that release first: address={address}, release={}, cluster_version={}",
                 status.version, status.cluster_version
             )))
         }
@@ -290,6 +290,10 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
         if let Some(known) = topology.as_ref().filter(|_| bootstrap.is_none()) {
             cluster_id = Some(known.cluster_id);
             ensure_address_is_own(node, &own.address).await?;
+            if known.finalized_version < ClusterVersion::OLDEST {
+                let probes = known.nodes.iter().map(|it| probe_release(node, &it.address));
+                futures::future::try_join_all(probes).await.context("cannot join the cluster")?;
+            }
             if known.find_node(&own.address).is_none() {
                 match check_reachability(node, known).await {
                     Some(Ok(())) => topology = register_node(node, &own, known, &mut token).await?,

@@ -177,7 +177,9 @@ impl Executor {
 
     fn create_reader(&mut self, caller: Caller) -> Option<Reader> {
         if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
-            return Some(Reader::Plane { caller, mailboxes: self.member.planes.clone() });
+            let (mailboxes, pages) =
+                (self.member.planes.clone(), self.member.reads.forwarded_pages.clone());
+            return Some(Reader::Plane { caller, mailboxes, pages });
         }
         self.responders.remove(&caller.request_id).map(Reader::Client)
     }

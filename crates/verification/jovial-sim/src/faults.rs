@@ -548,7 +548,11 @@ impl Injector {
                     Caller { gateway: Some(*to), ..Caller::new(ConnectionId(u64::MAX), 0) };
                 let result = Err(Error::invalid("x".repeat(LARGE_MESSAGE_BYTES)));
                 self.with_node(*from, |node, environment| {
-                    node.push_input(environment, PlaneKind::Data, Input::Page { caller, result })
+                    node.push_input(
+                        environment,
+                        PlaneKind::Data,
+                        Input::Page { caller, result, permit: None },
+                    )
                 });
             }
             simulation.sleep(simulation.choose_millis(&[3000, 6000, 10_000])).await;

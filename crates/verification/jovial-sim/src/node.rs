@@ -637,7 +637,11 @@ impl Node {
                     environment.scenario.page_row_count,
                 );
                 if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
-                    self.push_input(environment, PlaneKind::Data, Input::Page { caller, result });
+                    self.push_input(
+                        environment,
+                        PlaneKind::Data,
+                        Input::Page { caller, result, permit: None },
+                    );
                 } else {
                     let reply = result.map(|page| Response::Data(DataResponse::Page(page)));
                     process.requests.respond(environment, caller, reply.map_err(Rejection::Failed));

@@ -106,6 +106,23 @@ impl DataPlane {
         Err(Rejection::Failed(Error::overloaded(message, BACKLOG_RETRY_AFTER)))
     }
 
+    /// Refuses a large page while the link to `gateway` is backlogged. Its read may have been admitted
+    /// long before, and one write ends the waits of any number.
+    pub(super) fn admit_reply(
+        &self,
+        gateway: NodeId,
+        response: DataResponse,
+    ) -> Result<DataResponse, Rejection> {
+        match self.check_backlog(gateway) {
+            Err(rejection)
+                if matches!(response, DataResponse::Page(_)) && is_large_message(&response) =>
+            {
+                Err(rejection)
+            }
+            _ => Ok(response),
+        }
+    }
+
     pub(super) fn forward_request(
         &mut self,
         now: Monotonic,

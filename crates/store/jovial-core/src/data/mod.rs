@@ -482,11 +482,11 @@ impl Plane for DataPlane {
             Input::ControlRequest { .. } => {
                 unreachable!("a control request goes to the control plane")
             }
-            Input::Page { caller, result } if caller.gateway.is_some() => {
+            Input::Page { caller, result, .. } if caller.gateway.is_some() => {
                 let result = result.map(DataResponse::Page).map_err(Rejection::Failed);
                 self.outbox.send(Outgoing::Reply(caller, result));
             }
-            Input::Page { caller, result } => {
+            Input::Page { caller, result, .. } => {
                 let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
                 self.exports.handle_page(&mut context, caller.request_id, result);
             }

@@ -249,6 +249,7 @@ impl DataPlane {
             self.send_write_charges(now, outputs);
             let (to, message) = match outgoing {
                 Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
+                    let result = result.and_then(|response| self.admit_reply(gateway, response));
                     (gateway, DataMessage::Reply { request_id, result })
                 }
                 Outgoing::Reply(

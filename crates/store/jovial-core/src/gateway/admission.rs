@@ -47,6 +47,8 @@ pub struct Permit {
     byte_count: usize,
     /// Set by the request's leader, so that its page is read in the turn of this flow.
     pub flow: Option<Flow>,
+    /// Set by the same leader: how much longer the client waits for the page.
+    pub timeout: Duration,
 }
 
 impl std::fmt::Debug for Permit {
@@ -113,17 +115,33 @@ impl Admission {
         if is_large {
             *state.large_bytes.entry(connection_key).or_default() += byte_count;
         }
-        Ok(Permit { state: self.0.clone(), connection_key, byte_count, flow: None })
+        Ok(Permit {
+            state: self.0.clone(),
+            connection_key,
+            byte_count,
+            flow: None,
+            timeout: Duration::MAX,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use jovial_proto::data::DataRequest;
+    use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
     use jovial_types::{CollectionId, GroupId};
 
-    use super::super::charge::estimate_data_memory;
+    use super::super::charge::{estimate_data_memory, measure_encoded_bytes};
     use super::*;
+
+    #[test]
+    fn charge_a_read_for_each_of_its_targets() {
+        let target = ReadTarget::default();
+        let query = Query { targets: vec![target; 4096], ..Query::default() };
+        let request = DataRequest::Read(ReadRequest::new(GroupId(2), ReadTime::Latest, query));
+        let byte_count = estimate_data_memory(&request, measure_encoded_bytes(&request));
+        assert!(byte_count > 2 * 4096 * size_of::<ReadTarget>(), "byte_count={byte_count}");
+    }
 
     #[test]
     fn charge_describe_for_metadata_and_leave_memory_to_other_connections() {

@@ -17,6 +17,8 @@ const PARTICIPANT_COST: usize = 4;
 pub const REQUEST_OVERHEAD_BYTES: usize = 512;
 /// The memory that one collection or hold set takes in a response, decoded and encoded.
 const RESPONSE_ENTRY_BYTES: usize = 256;
+/// The memory of a decoded target or precondition, with the data that is pinned for it.
+const RANGE_BYTES: usize = 256;
 /// The entries that a listing of unknown length is charged for.
 const LISTING_ENTRY_COUNT: usize = 4096;
 /// A partition ends its descriptions after the one that passes this much metadata.
@@ -127,7 +129,13 @@ pub fn estimate_data_memory(request: &DataRequest, request_bytes: usize) -> usiz
         DataRequest::ListHolds { collections, .. } => collections.len() * RESPONSE_ENTRY_BYTES,
         _ => 0,
     };
-    request_bytes + response_bytes + REQUEST_OVERHEAD_BYTES
+    let range_count = match request {
+        // A poll pins nothing while it waits, and the limit on holds bounds the targets of listens.
+        DataRequest::Read(read) if !read.is_long_poll() => read.query.targets.len(),
+        DataRequest::Commit { parts, .. } => parts.iter().map(|it| it.preconditions.len()).sum(),
+        _ => 0,
+    };
+    request_bytes + range_count * RANGE_BYTES + response_bytes + REQUEST_OVERHEAD_BYTES
 }
 
 /// Returns 0 for a request that is never refused for load.

@@ -34,8 +34,7 @@ use rustc_hash::FxHashMap;
 
 use self::access_set::AccessSet;
 pub use self::access_set::find_first_collection;
-use self::admission::Admission;
-pub use self::admission::{AdmissionLimits, Permit};
+pub use self::admission::{Admission, AdmissionLimits, Permit};
 pub(crate) use self::authorization::SYSTEM_TENANT;
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};

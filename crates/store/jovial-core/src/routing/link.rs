@@ -34,8 +34,6 @@ pub struct Link {
     pub has_transit: bool,
     /// Until then, messages for the peer do not pass through their intermediate node.
     pub bypassed_until: Duration,
-    /// As of the latest ping.
-    request_bytes: usize,
 }
 
 impl Link {
@@ -49,12 +47,11 @@ impl Link {
             overflow_hop: None,
             has_transit: false,
             bypassed_until: Duration::ZERO,
-            request_bytes: 0,
         }
     }
 
     pub fn is_backlogged(&self) -> bool {
-        self.request_bytes > MAX_REQUEST_BYTES && self.queue.is_active()
+        self.queue.request_bytes() > MAX_REQUEST_BYTES
     }
 
     pub fn was_congested(&self, now: Duration) -> bool {
@@ -77,13 +74,9 @@ impl Link {
     ) -> Vec<GroupId> {
         self.reassembly.expire_messages(now);
         self.origins.retain(|_, forwarded_at| now < *forwarded_at + TRANSFER_TIMEOUT);
-        self.request_bytes = 0;
-        self.queue.retain_messages(|channel, queued_at, byte_count| match channel {
+        self.queue.retain_messages(|channel, queued_at| match channel {
             Channel::Appends(group) => is_leader(group),
-            _ => {
-                self.request_bytes += byte_count;
-                now < queued_at + TRANSFER_TIMEOUT
-            }
+            _ => now < queued_at + TRANSFER_TIMEOUT,
         });
         let (since, mut groups) = (now.saturating_sub(CONGESTION_DELAY), Vec::new());
         for channel in self.queue.iter_delayed_channels(since) {

@@ -57,6 +57,11 @@ impl Divisible for Queued {
     }
 }
 
+/// Raft's own window bounds the appends.
+fn count_request_bytes(channel: Channel, byte_count: usize) -> usize {
+    if matches!(channel, Channel::Appends(_)) { 0 } else { byte_count }
+}
+
 #[derive(Debug)]
 pub struct SendQueue {
     peer: NodeId,
@@ -65,6 +70,8 @@ pub struct SendQueue {
     window: CreditWindow,
     queue: ChunkQueue<Channel, Queued>,
     last_message_id: u64,
+    /// The size of the queued messages other than appends.
+    request_bytes: usize,
     /// A message has had to wait for credit since this was last cleared.
     pub has_lacked_credit: bool,
     /// The version in which later messages are split.
@@ -81,9 +88,14 @@ impl SendQueue {
             window,
             queue,
             last_message_id: seed,
+            request_bytes: 0,
             has_lacked_credit: false,
             cluster_version: ClusterVersion::OLDEST,
         }
+    }
+
+    pub fn request_bytes(&self) -> usize {
+        if self.queue.is_empty() { 0 } else { self.request_bytes }
     }
 
     /// Returns whether a message is queued or unacknowledged.
@@ -124,6 +136,7 @@ impl SendQueue {
             let message_id = self.last_message_id;
             let payload = Payload::Whole { plane, message, byte_count, message_id };
             let cluster_version = self.cluster_version;
+            self.request_bytes = self.request_bytes() + count_request_bytes(channel, byte_count);
             self.queue
                 .push(channel, Queued { payload, queued_at: now, is_background, cluster_version });
             return self.send_chunks(now, outputs);
@@ -134,8 +147,11 @@ impl SendQueue {
 
     fn send_chunks(&mut self, now: Duration, outputs: &mut Vec<Output>) {
         while let Some(max_bytes) = self.window.get_chunk_limit()
-            && let Some((_, queued)) = self.queue.pop_chunk(max_bytes)
+            && let Some((channel, queued)) = self.queue.pop_chunk(max_bytes)
         {
+            // The chunks of a message can be slightly longer than it was counted as.
+            let sent_bytes = count_request_bytes(channel, queued.byte_count());
+            self.request_bytes = self.request_bytes.saturating_sub(sent_bytes);
             self.window.record_chunk(queued.byte_count());
             outputs.push(match queued.payload {
                 Payload::Whole { plane, message, .. } => {
@@ -183,12 +199,15 @@ impl SendQueue {
         first_items.filter(move |(_, it)| !it.is_background && it.queued_at < time).map(|it| it.0)
     }
 
-    /// Keeps the messages that `should_keep` selects by their channel, time of queueing and size.
-    pub fn retain_messages(
-        &mut self,
-        mut should_keep: impl FnMut(Channel, Duration, usize) -> bool,
-    ) {
-        self.queue.retain(|channel, it| should_keep(channel, it.queued_at, it.byte_count()));
+    /// Keeps the messages that `should_keep` selects by their channel and time of queueing.
+    pub fn retain_messages(&mut self, mut should_keep: impl FnMut(Channel, Duration) -> bool) {
+        self.request_bytes = 0;
+        self.queue.retain(|channel, it| {
+            let is_kept = should_keep(channel, it.queued_at);
+            self.request_bytes +=
+                usize::from(is_kept) * count_request_bytes(channel, it.byte_count());
+            is_kept
+        });
     }
 
     /// Drops all messages, as the connection has dropped those in flight. Returns whether any was queued.

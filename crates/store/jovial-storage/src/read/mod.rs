@@ -7,6 +7,7 @@ mod time_merge;
 mod updates;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use jovial_proto::read::{Query, ReadPage, ReadTarget};
 use jovial_types::{Error, ErrorKind, KeyRange, Timestamp};
@@ -60,6 +61,8 @@ pub struct PinnedRead {
     query: Query,
     data: jovial_types::Result<PinnedData>,
     can_split_counts: bool,
+    /// The engine's `memtable_input_bytes` when it was pinned.
+    initial_input_bytes: u64,
 }
 
 impl PinnedRead {
@@ -71,7 +74,21 @@ impl PinnedRead {
     ) -> Self {
         let data = pin_data(&group.state.lock(), timestamp, &query);
         let can_split_counts = query.options.can_split_counts || query.updates_after.is_some();
-        Self { shared, group, timestamp, query, data, can_split_counts }
+        let initial_input_bytes = shared.metrics.memtable_input_bytes.load(Relaxed);
+        Self { shared, group, timestamp, query, data, can_split_counts, initial_input_bytes }
+    }
+
+    /// Returns whether the memtables have taken their whole limit since it was pinned. Dropping such
+    /// reads bounds the flushed memory that all reads together keep.
+    pub fn is_outdated(&self) -> bool {
+        let Shared { metrics, store, .. } = &*self.shared;
+        let input_bytes = metrics.memtable_input_bytes.load(Relaxed) - self.initial_input_bytes;
+        input_bytes > metrics.get_memtable_scale() * store.tuning.memtable_limit_bytes
+    }
+
+    /// Returns whether it continues an earlier page.
+    pub fn has_cursor(&self) -> bool {
+        self.query.cursor.is_some()
     }
 
     /// Returns a count beyond 64 bits as several equal rows, as a read of updates always does.

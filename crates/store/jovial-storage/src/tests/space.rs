@@ -427,3 +427,18 @@ fn finish_a_snapshot_transfer_whose_sender_has_lost_its_replica() {
     node.run_flushes();
     while source.read_chunk().unwrap().is_some() {}
 }
+
+#[test]
+fn report_a_pinned_read_as_outdated_once_the_memtables_have_taken_their_limit() {
+    let tuning = Tuning { memtable_limit_bytes: 100_000, ..get_default_tuning() };
+    let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    node.write_keys(0..2000, 10, 1);
+    let read = node.engine.pin_read(GROUP, Timestamp(10), Query::default());
+    let initial_bytes = node.engine.statistics().ingested_bytes;
+    while node.engine.statistics().ingested_bytes - initial_bytes <= 100_000 {
+        assert!(!read.is_outdated());
+        node.write_keys(0..300, 11, 1);
+        node.write_checkpoint(1);
+    }
+    assert!(read.is_outdated());
+}

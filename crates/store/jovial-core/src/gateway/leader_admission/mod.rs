@@ -270,7 +270,9 @@ impl LeaderAdmission {
 
     fn finish_work(&mut self, now: Monotonic, admitted: Admitted, is_logged: bool) -> Permit {
         admitted.work.into_iter().for_each(|work| self.grants.finish_work(now, work, is_logged));
-        admitted.permit
+        let mut permit = admitted.permit;
+        permit.timeout = admitted.deadline.saturating_sub(now);
+        permit
     }
 
     /// `is_logged` tells whether the answer is the result of a log entry.
