@@ -57,6 +57,14 @@ impl CollectionSpec {
     }
 }
 
+/// How well a dropped collection matches a lookup of its name.
+pub(crate) struct Selection<R> {
+    /// `None` if it does not match.
+    pub rank: Option<R>,
+    /// No other collection of the name can rank higher.
+    pub is_final: bool,
+}
+
 impl Client {
     /// Creates collections, and returns them in order once they accept writes. Fails with
     /// `AlreadyExists` if a name is taken.
@@ -405,24 +413,32 @@ impl Client {
         }
     }
 
-    /// Resolves each of `names` to the dropped collection that had it at `timestamp` and is still held
-    /// there, or else as [`Self::resolve_current_collections`] does. Returns `None` if none is dropped.
+    /// Resolves each of `names` to a dropped collection that is still held at `timestamp`: the one that
+    /// has one of `history_versions`, or else the one that had the name then. Resolves the other names as
+    /// [`Self::resolve_current_collections`] does. Returns `None` if none is dropped.
     ///
-    /// An offset does not tell the sources of one name apart, so it needs their `history_versions`.
+    /// Only the history version tells the sources of one name apart at an offset or after their drop.
     pub async fn resolve_dropped_collections(
         &self,
         names: &[impl AsRef<str> + Sync],
         timestamp: Timestamp,
         history_versions: &[u64],
     ) -> Result<Option<Vec<Collection>>> {
-        let is_selected = |state: &CollectionDescription, dropped_at: Timestamp| {
-            state.get_held_since().is_some_and(|held| (held..=dropped_at).contains(&timestamp))
-                && (history_versions.contains(&state.history_version)
-                    || timestamp >= state.created_at.max(Timestamp::TIMELINE_START))
+        let select = |collection: &Collection, state: &CollectionDescription| {
+            let named_since = state.created_at.max(collection.get_name_since());
+            let had_name = timestamp >= named_since.max(Timestamp::TIMELINE_START)
+                && Some(timestamp) <= state.dropped_at;
+            let has_version = history_versions.contains(&state.history_version);
+            let is_held = state.get_held_since().is_some_and(|held| held <= timestamp);
+            let rank = (has_version, had_name);
+            Selection {
+                rank: (is_held && (had_name || has_version && timestamp < state.upper))
+                    .then_some(rank),
+                is_final: had_name && (has_version || history_versions.is_empty()),
+            }
         };
         let names = || names.iter().map(AsRef::as_ref);
-        let mut resolved =
-            self.find_dropped_collections(names().collect(), timestamp, is_selected).await?;
+        let mut resolved = self.find_dropped_collections(names().collect(), select).await?;
         if resolved.is_empty() {
             return Ok(None);
         }
@@ -433,13 +449,12 @@ impl Client {
         Ok(Some(names().map(|name| resolved[name].clone()).collect()))
     }
 
-    /// Returns by name the latest dropped collection that `is_selected` accepts, given its description
-    /// and the time of its drop. Skips the predecessors of one that existed at `min_timestamp`.
-    pub(crate) async fn find_dropped_collections(
+    /// Returns by name the dropped collection that `select` ranks highest, and among those the one that
+    /// was dropped last. The catalog lists them by id, which does not order the owners of a name.
+    pub(crate) async fn find_dropped_collections<R: Ord>(
         &self,
         names: BTreeSet<&str>,
-        min_timestamp: Timestamp,
-        is_selected: impl Fn(&CollectionDescription, Timestamp) -> bool,
+        select: impl Fn(&Collection, &CollectionDescription) -> Selection<R>,
     ) -> Result<BTreeMap<String, Collection>> {
         names.iter().try_for_each(|name| split_collection_name(name).map(drop))?;
         let mut lookups =
@@ -456,25 +471,21 @@ impl Client {
             let descriptions = self.fetch_descriptions(&dropped, Timestamp::MAX, None).await?;
             for (collection, state) in dropped.into_iter().zip(descriptions) {
                 let name = collection.name().to_owned();
-                let named_since = collection.get_name_since();
-                let state = state.map(|it| CollectionDescription {
-                    created_at: it.created_at.max(named_since),
-                    ..it
-                });
-                match state {
-                    // It was hidden, and never had the name.
-                    Some(state) if state.created_at == Timestamp::MAX => {
-                        lookups.push((name, collection.id()))
+                // One that was hidden never had the name.
+                let state = state.filter(|it| it.is_dropped && it.created_at != Timestamp::MAX);
+                let selection = state.as_ref().map(|state| select(&collection, state));
+                if !selection.as_ref().is_some_and(|it| it.is_final) {
+                    lookups.push((name.clone(), collection.id()));
+                }
+                if let Some((rank, state)) = selection.and_then(|it| it.rank).zip(state) {
+                    let rank = (rank, state.dropped_at);
+                    if resolved.get(&name).is_none_or(|(highest, _)| rank > *highest) {
+                        resolved.insert(name, (rank, collection));
                     }
-                    Some(state) if state.dropped_at.is_some_and(|it| is_selected(&state, it)) => {
-                        resolved.insert(name, collection);
-                    }
-                    Some(state) if state.created_at <= min_timestamp => {}
-                    _ => lookups.push((name, collection.id())),
                 }
             }
         }
-        Ok(resolved)
+        Ok(resolved.into_iter().map(|(name, (_, collection))| (name, collection)).collect())
     }
 
     /// Like [`Self::find_collections`], but fails with `NotFound` if one does not exist.

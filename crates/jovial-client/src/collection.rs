@@ -87,7 +87,15 @@ impl Collection {
         Self { follows_renames: true, ..self.clone() }
     }
 
-    pub(crate) fn follows_renames(&self) -> bool {
+    /// Undoes [`Self::follow_renames`]: returns a handle that is valid only while the collection has
+    /// kept the [name](Self::name) that its lookup found.
+    #[must_use]
+    pub fn pin_name(&self) -> Self {
+        Self { follows_renames: false, ..self.clone() }
+    }
+
+    /// Returns whether the handle stands for the collection under any name.
+    pub fn follows_renames(&self) -> bool {
         self.follows_renames
     }
 
@@ -136,7 +144,12 @@ impl Collection {
     }
 
     pub(crate) fn get_unversioned_since(&self) -> Option<Timestamp> {
-        Some(self.get_name_since().max(*self.identity.unversioned_since.get()?))
+        Some(self.get_name_since().max(self.get_stored_unversioned_since()?))
+    }
+
+    /// Returns what the partition describes, which does not depend on the handle's name.
+    pub(crate) fn get_stored_unversioned_since(&self) -> Option<Timestamp> {
+        self.identity.unversioned_since.get().copied()
     }
 
     pub(crate) fn set_unversioned_since(&self, since: Timestamp) {

@@ -12,10 +12,9 @@ use jovial_proto::control::{
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
-use jovial_types::{
-    CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
-};
+use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
 
+use crate::catalog::Selection;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
 use crate::transport::{Call, extract_response};
@@ -174,9 +173,10 @@ impl Client {
             Err(error) if error.kind == ErrorKind::NotFound => error,
             result => return result,
         };
-        let held = self.find_dropped_collections([name].into(), Timestamp::MIN, |state, _| {
-            state.get_held_since().is_some()
-                && history_version.is_none_or(|it| it == state.history_version)
+        let held = self.find_dropped_collections([name].into(), |_, state| {
+            let has_version = history_version.map(|it| it == state.history_version);
+            let is_selected = state.get_held_since().is_some() && has_version != Some(false);
+            Selection { rank: is_selected.then_some(()), is_final: has_version == Some(true) }
         });
         held.await?.remove(name).ok_or(not_found)
     }

@@ -10,7 +10,7 @@ use jovial_proto::control::{
     CatalogMutation, CollectionEntry, ControlResponse, split_collection_name,
 };
 use jovial_proto::data::CollectionDescription;
-use jovial_types::{Error, ErrorKind, Result, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 
 use crate::backoff::Backoff;
 use crate::catalog::mark_partial;
@@ -153,6 +153,20 @@ impl Collection {
         Err(Error::new(ErrorKind::Compacted, message))
     }
 
+    /// Returns whether the handle is from before a rename that `other`, of the same collection, follows.
+    pub(crate) fn has_earlier_name_than(&self, other: &Self) -> bool {
+        !self.follows_renames() && self.resolved_name().version < other.resolved_name().version
+    }
+
+    /// Returns whether another collection may have answered for this handle's name at `timestamp`. None
+    /// has at the positions of a source that always need its history version, such as offsets. A source
+    /// must have been described.
+    pub(crate) fn is_before_name(&self, timestamp: Timestamp) -> bool {
+        timestamp < self.get_name_since()
+            && (self.kind() == CollectionKind::Table
+                || self.get_stored_unversioned_since().is_none_or(|since| timestamp >= since))
+    }
+
     /// Makes `description`, which is that of the collection, the one of this handle's name.
     pub(crate) fn apply_name(&self, description: &mut CollectionDescription) {
         self.resolved_name().latest_version.fetch_max(description.name_version, Ordering::Relaxed);
@@ -204,7 +218,19 @@ impl Client {
                 backoff.wait_within(deadline, cause).await.map_err(mark_partial)?;
                 entries = self.fetch_entries(&ids, deadline).await.map_err(mark_partial)?;
             }
-            Ok(())
+            // Only the drop of the tenant, or a forced recovery, drops a collection during its rename.
+            let is_interrupted = |entry: &&CollectionEntry| {
+                let naming = entry.naming.as_ref();
+                naming.is_some_and(|it| it.pending_name.is_some() && it.version <= version)
+            };
+            match entries.iter().flatten().find(is_interrupted) {
+                None => Ok(()),
+                Some(entry) => {
+                    let message =
+                        format!("collection {} was dropped during its rename", entry.name);
+                    Err(Error::new(ErrorKind::Indeterminate, message))
+                }
+            }
         };
         let result = change.await;
         self.shared.names.record_drop(collections);

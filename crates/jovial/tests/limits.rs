@@ -205,7 +205,12 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
         ("acquire holds", MAX_MUTATION_COLLECTIONS, &|count, attempt| {
             mutate(
                 attempt,
-                Mutation::AcquireHolds { hold: 1, sinces: list_sinces(count), is_exact: false },
+                Mutation::AcquireHolds {
+                    hold: 1,
+                    sinces: list_sinces(count),
+                    is_exact: false,
+                    name_versions: Vec::new(),
+                },
             )
         }),
         ("downgrade holds", MAX_MUTATION_COLLECTIONS, &|count, attempt| {

@@ -175,6 +175,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             hold: 1,
             sinces: [(collection, Timestamp::MIN)].into_iter().collect(),
             is_exact: false,
+            name_versions: Vec::new(),
         }),
         mutate(Mutation::SetMetadata {
             collection,

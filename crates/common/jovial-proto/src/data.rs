@@ -166,6 +166,10 @@ pub struct StagedRows {
     pub chunk_count: u32,
 }
 
+/// By index in the `sinces` of an acquire, the name version of each collection that is held by name. Any
+/// other version is refused as `Moved`. It may end early, and is discarded before cluster version 7.
+pub type HoldNameVersions = Vec<Option<u64>>;
+
 /// A change to one partition, other than a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
@@ -177,7 +181,12 @@ pub enum Mutation {
     /// Adds collections to the hold set `hold`, all or none. Returns `Sinces`. A timestamp below
     /// the collection's since, or in a gap, is raised to the next readable one, or refused as
     /// `compacted` if `is_exact`. An exact hold can also be refused with `NotComputed`.
-    AcquireHolds { hold: u64, sinces: CollectionTimes, is_exact: bool },
+    AcquireHolds {
+        hold: u64,
+        sinces: CollectionTimes,
+        is_exact: bool,
+        name_versions: HoldNameVersions,
+    },
     /// Raises holds of the set `hold`, and ignores lower timestamps. Returns `Missing`.
     DowngradeHolds { hold: u64, sinces: CollectionTimes },
     /// Removes collections from the set `hold`. Returns `Missing`. To cancel an `AcquireHolds`
@@ -212,7 +221,7 @@ pub enum Mutation {
         is_derived: bool,
     },
     /// Like an `AcquireHolds` that is not exact, but a source's writer may skip the timestamps.
-    AcquireSkippableHolds { hold: u64, sinces: CollectionTimes },
+    AcquireSkippableHolds { hold: u64, sinces: CollectionTimes, name_versions: HoldNameVersions },
     /// Refuses the lease's earlier commit or append `sequence` from now on, unless this partition has
     /// accepted it. Returns `Cancelled`, or the outcome that it had, or else is refused. It carries no
     /// rows, so it settles an unanswered attempt whose copies are refused for load.

@@ -1,9 +1,12 @@
 //! The schemas of all frames, between nodes too.
 
-use jovial_types::schema::FormatHistory;
+use jovial_types::schema::{FieldRule, FormatHistory};
 
 /// Its versions are cluster versions. Only the two that this binary supports are listed.
 pub static WIRE_FORMAT: FormatHistory = FormatHistory::new(
     &[(6, include_str!("../schemas/6.toml")), (7, include_str!("../schemas/7.toml"))],
-    &[],
+    &[
+        ("Mutation.AcquireHolds.name_versions", FieldRule::Discardable),
+        ("Mutation.AcquireSkippableHolds.name_versions", FieldRule::Discardable),
+    ],
 );

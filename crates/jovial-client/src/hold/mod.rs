@@ -43,7 +43,8 @@ pub enum HoldMode {
     /// so a hold that is granted is readable. A timestamp far in the future is `Invalid`, as in a read,
     /// and a source needs its history version where a read does.
     Exact,
-    /// Hold the collection at its since, or at the end of the gap that has the timestamp.
+    /// Hold the collection at its since, or at the end of the gap that has the timestamp. A table
+    /// without a history version is held no earlier than [`Collection::get_name_since`].
     AtLeast,
     /// Like `AtLeast`, but a source's writer may still skip the timestamp, unless the same `ReadHold`
     /// has a hold of another mode. Use it to wait for a source without blocking its writer.
@@ -54,6 +55,9 @@ pub enum HoldMode {
 /// is compacted past its hold.
 ///
 /// Dropping it releases the holds in the background.
+///
+/// It has one hold for each collection, which stays through a rename. Adding the collection under its
+/// new name passes that hold on: a handle of the former name then no longer raises or removes it.
 pub struct ReadHold(Arc<HoldSet>, Lease);
 
 struct HoldSet {
@@ -105,7 +109,8 @@ struct Hold {
 
 impl Lease {
     /// Holds each collection at its timestamp, with one request per partition. After an error or a
-    /// cancellation, whatever was acquired is released in the background.
+    /// cancellation, whatever was acquired is released in the background. A handle that has lost its name
+    /// fails with `NotFound`, as a read through it at that timestamp does.
     pub async fn acquire_holds(
         &self,
         sinces: &[(Collection, Timestamp)],
@@ -218,8 +223,7 @@ impl ReadHold {
     /// not held. Downgrades are coalesced, and sent in the background after about 200 ms.
     pub fn downgrade(&self, collection: &Collection, since: Timestamp) {
         let mut state = self.0.state.lock();
-        if let Some(hold) = state.holds.get_mut(&collection.id()).filter(|hold| hold.since < since)
-        {
+        if let Some(hold) = state.find_hold_mut(collection).filter(|hold| hold.since < since) {
             hold.since = since;
             self.0.schedule_flush(&mut state, COALESCING_DELAY);
         }
@@ -275,6 +279,16 @@ impl ReadHold {
             // The store picks the position.
             sinces.iter().for_each(|(collection, _)| collection.mark_observed());
         }
+        // A table has no history version unless its caller gives one, so no read could use an earlier time.
+        let raise_to_name = |(collection, since): &(Collection, Timestamp)| {
+            let is_bounded = collection.kind() == CollectionKind::Table
+                && collection.history_version().is_none();
+            let min_since = if is_bounded { collection.get_name_since() } else { Timestamp::MIN };
+            (collection.clone(), min_since.max(*since))
+        };
+        if sinces.iter().any(|(collection, since)| *since < collection.get_name_since()) {
+            return self.acquire(&Vec::from_iter(sinces.iter().map(raise_to_name)), mode).await;
+        }
         self.acquire(sinces, mode).await
     }
 
@@ -320,6 +334,13 @@ impl ReadHold {
             state.declarations.remove(&hold.partition);
             state.holds.insert(hold.collection.id(), hold);
         }
+        for collection in held.0 {
+            if let Some(hold) = state.holds.get_mut(&collection.id())
+                && hold.collection.has_earlier_name_than(&collection)
+            {
+                hold.collection = collection;
+            }
+        }
         Ok(())
     }
 
@@ -327,9 +348,12 @@ impl ReadHold {
     pub async fn remove(&self, collections: &[Collection]) -> Result<()> {
         {
             let state = &mut *self.0.state.lock();
-            let removed =
-                collections.iter().filter_map(|collection| state.holds.remove(&collection.id()));
-            state.pending_releases.extend(removed.map(|hold| hold.collection));
+            for collection in collections {
+                if state.find_hold_mut(collection).is_some() {
+                    let removed = state.holds.remove(&collection.id());
+                    state.pending_releases.extend(removed.map(|hold| hold.collection));
+                }
+            }
             self.0.schedule_flush(state, COALESCING_DELAY);
         }
         self.flush().await
@@ -363,6 +387,12 @@ impl std::fmt::Debug for ReadHold {
 }
 
 impl State {
+    /// Returns the hold that a call through `collection` may change.
+    fn find_hold_mut(&mut self, collection: &Collection) -> Option<&mut Hold> {
+        let hold = self.holds.get_mut(&collection.id())?;
+        (!collection.has_earlier_name_than(&hold.collection)).then_some(hold)
+    }
+
     fn remove_all(&mut self) {
         self.pending_releases
             .extend(std::mem::take(&mut self.holds).into_values().map(|hold| hold.collection));
@@ -458,6 +488,15 @@ impl HoldSet {
         let mut addition = Addition::default();
         for entries in sinces.chunk_by(|left, right| left.0.id() == right.0.id()) {
             let (collection, since) = entries[0];
+            // Only one handle is sent, so the partition could not refuse a second one of a former name.
+            let newest =
+                entries.iter().map(|it| &it.0).max_by_key(|it| it.resolved_name().version());
+            let is_stale =
+                |it: &&Collection| newest.is_some_and(|newest| it.has_earlier_name_than(newest));
+            if let Some(stale) = entries.iter().map(|it| &it.0).find(is_stale) {
+                self.lease.client().shared.names.evict(stale);
+                return Err(stale.build_renamed_error());
+            }
             let (list, min_logged_since) = match state.holds.get(&collection.id()) {
                 None if released.contains(&collection.id()) => return Ok(None),
                 None => (&mut addition.unheld, *since),
@@ -490,9 +529,19 @@ impl HoldSet {
             let sinces =
                 indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
             let (hold, is_exact) = (self.id, mode == HoldMode::Exact);
+            // As for a read, a handle whose name is lost still serves the times at which it had the name.
+            let get_name_version = |index: &usize| {
+                let (collection, timestamp) = (&collections[*index], Some(requested[*index]));
+                collection.check_name_at(timestamp)?;
+                Ok((!collection.follows_renames())
+                    .then(|| collection.get_name_version_at(timestamp)))
+            };
+            let name_versions = indexes.iter().map(get_name_version).collect::<Result<_>>()?;
             let mutation = match mode {
-                HoldMode::Skippable => Mutation::AcquireSkippableHolds { hold, sinces },
-                _ => Mutation::AcquireHolds { hold, sinces, is_exact },
+                HoldMode::Skippable => {
+                    Mutation::AcquireSkippableHolds { hold, sinces, name_versions }
+                }
+                _ => Mutation::AcquireHolds { hold, sinces, is_exact, name_versions },
             };
             let outcome = loop {
                 match self.lease.mutate_partition(partition, mutation.clone(), deadline).await {

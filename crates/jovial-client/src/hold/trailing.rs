@@ -16,7 +16,7 @@ impl ReadHold {
     pub fn set_lags(&self, lags: &[(Collection, Duration)]) -> Result<()> {
         let state = &mut *self.0.state.lock();
         for (collection, lag) in lags {
-            if !state.holds.contains_key(&collection.id()) {
+            if state.find_hold_mut(collection).is_none() {
                 return Err(Error::invalid(format!("a lag needs a hold: collection={collection}")));
             }
             if *lag > MAX_HOLD_LAG {

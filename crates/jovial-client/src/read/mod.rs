@@ -440,8 +440,13 @@ impl Client {
             && (time != ReadTime::Freshest || after.is_none())
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
         {
-            (time, chunks) = (ReadTime::At(timestamp), page.into());
-            unfinished.append(&mut unstarted);
+            // A partition does not know from when a handle's name stands for its collection.
+            if time == ReadTime::Freshest && collections().any(|it| it.is_before_name(timestamp)) {
+                unstarted = Pager::partition_targets(targets, after, options)?;
+            } else {
+                (time, chunks) = (ReadTime::At(timestamp), page.into());
+                unfinished.append(&mut unstarted);
+            }
         }
         let timestamp = match time {
             ReadTime::At(timestamp) => timestamp,

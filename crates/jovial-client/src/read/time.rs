@@ -31,7 +31,8 @@ impl Client {
                 self.check_reachable(collections, timestamp).await.map(|()| timestamp)
             }
             ReadTime::Freshest if !collections.is_empty() => {
-                Ok(find_freshest_timestamp(&self.describe_live_collections(collections).await?))
+                let descriptions = self.describe_live_collections(collections).await?;
+                Ok(find_freshest_timestamp(collections, &descriptions))
             }
             ReadTime::Latest | ReadTime::Freshest => {
                 let timestamp = self.get_timestamp_within(deadline);
@@ -51,7 +52,7 @@ impl Client {
             return self.get_timestamp().await;
         }
         let mut descriptions = self.describe_live_collections(collections).await?;
-        let timestamp = find_freshest_timestamp(&descriptions);
+        let timestamp = find_freshest_timestamp(collections, &descriptions);
         if !has_lagging_source(collections, &descriptions, timestamp) {
             return Ok(timestamp);
         }
@@ -59,7 +60,7 @@ impl Client {
             let last_readable = state.upper.previous().min(state.closed);
             state.since = state.since.max(last_readable - state.retention);
         }
-        Ok(find_freshest_timestamp(&descriptions))
+        Ok(find_freshest_timestamp(collections, &descriptions))
     }
 
     /// Waits until no source lags behind the freshest timestamp of `collections`, held history
@@ -72,7 +73,7 @@ impl Client {
         loop {
             tokio::time::sleep(super::MAX_UNHELD_WAIT).await;
             let descriptions = self.describe_live_collections(collections).await.ok()?;
-            let timestamp = find_freshest_timestamp(&descriptions);
+            let timestamp = find_freshest_timestamp(collections, &descriptions);
             if timestamp >= limit {
                 return None;
             }
@@ -151,9 +152,21 @@ fn has_lagging_source(
     })
 }
 
-fn find_freshest_timestamp(descriptions: &[CollectionDescription]) -> Timestamp {
+/// Returns the highest time that is readable under the name of each of `collections`, or else the first
+/// that will be.
+fn find_freshest_timestamp(
+    collections: &[Collection],
+    descriptions: &[CollectionDescription],
+) -> Timestamp {
     let since = descriptions.iter().map(|state| state.since).fold(Timestamp::MIN, Timestamp::max);
     let upper = descriptions.iter().map(|state| state.upper).fold(Timestamp::MAX, Timestamp::min);
     let gaps: Vec<_> = descriptions.iter().flat_map(|state| &state.gaps).copied().collect();
-    find_readable_timestamp(since, upper, &gaps)
+    let mut timestamp = find_readable_timestamp(since, upper, &gaps);
+    loop {
+        let unnamed = collections.iter().filter(|it| it.is_before_name(timestamp));
+        match unnamed.map(Collection::get_name_since).max() {
+            None => return timestamp,
+            Some(name_since) => timestamp = find_readable_timestamp(name_since, upper, &gaps),
+        }
+    }
 }

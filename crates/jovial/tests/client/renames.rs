@@ -3,7 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use jovial_client::{ListenOptions, ListenStart, QueryOptions, StreamOptions, is_rename_error};
+use jovial_client::{
+    HoldMode, ListenOptions, ListenStart, QueryOptions, StreamOptions, is_rename_error,
+};
 
 use super::*;
 
@@ -42,7 +44,7 @@ async fn refuse_each_call_through_a_stale_name() {
     let (client, lease) = (&fixture.client, &fixture.lease);
     fixture.create_pair().await;
     // Each call gets a handle that has not learned of the swap.
-    for call_index in 0..10 {
+    for call_index in 0..13 {
         let stale = &fixture.resolve("t/a").await;
         let version = client.describe_collection(stale).await.unwrap().metadata_version;
         fixture.swap_pair();
@@ -62,6 +64,20 @@ async fn refuse_each_call_through_a_stale_name() {
             8 => {
                 transaction.truncate(stale);
                 transaction.commit().await.map(drop)
+            }
+            9 => {
+                let current = client.resolve_collection_ids(&[stale.id()]).await.unwrap().remove(0);
+                let version = client.describe_collection(&current).await.unwrap().metadata_version;
+                transaction.require_metadata_version(&current, version);
+                transaction.require_metadata_version(stale, version);
+                transaction.commit().await.map(drop)
+            }
+            10 => {
+                lease.hold_timestamp(std::slice::from_ref(stale), ReadTime::Latest).await.map(drop)
+            }
+            11 => {
+                let sinces = [(stale.clone(), client.get_timestamp().await.unwrap())];
+                lease.acquire_holds(&sinces, HoldMode::Skippable).await.map(drop)
             }
             _ => {
                 // Both handles are of one table, whose rows the transaction merges.
@@ -340,4 +356,54 @@ async fn resolve_a_name_again_after_a_forced_recovery_has_lost_its_swap() {
     assert_renamed(fixture.read_keys(&swapped[0], ReadTime::Latest).await);
     assert_eq!([fixture.resolve(NAMES[0]).await, fixture.resolve(NAMES[1]).await], tables);
     fixture.read_keys(&swapped[0].follow_renames(), ReadTime::Latest).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pick_no_freshest_time_before_a_swap() {
+    let fixture = Fixture::start().await;
+    let (client, lease) = (&fixture.client, &fixture.lease);
+    let mut sources = Vec::new();
+    for name in NAMES {
+        sources.push(fixture.create(CollectionSpec::source(name)).await);
+    }
+    let advance_to_present = async |source: &Collection| {
+        let writer = lease.open_writer(source).await.unwrap();
+        let upper = client.get_timestamp().await.unwrap().next();
+        writer.begin_append().compare_and_append(writer.upper(), upper).await.unwrap();
+        upper
+    };
+    let former_upper = advance_to_present(&sources[1]).await;
+    fixture.swap_pair();
+    let current = [fixture.resolve("t/a").await];
+    let (hold_time, _hold) = lease.hold_timestamp(&current, ReadTime::Freshest).await.unwrap();
+    assert!(hold_time >= current[0].get_name_since(), "hold_time={hold_time}");
+
+    let targets = [ReadTarget::all(&current[0])];
+    let read = client.with_timeout(Duration::from_secs(1)).read(&targets, ReadTime::Freshest).await;
+    assert_error_kind(read, ErrorKind::Unavailable);
+    let by_id = [ReadTarget::all(&current[0].follow_renames())];
+    let snapshot = client.read(&by_id, ReadTime::Freshest).await.unwrap();
+    assert_eq!(snapshot.timestamp(), former_upper.previous());
+    let upper = advance_to_present(&current[0]).await;
+    let snapshot = client.read(&targets, ReadTime::Freshest).await.unwrap();
+    assert_eq!(snapshot.timestamp(), upper.previous());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pass_a_hold_to_the_new_name() {
+    let fixture = Fixture::start().await;
+    let former = [fixture.create_table("t/a").await];
+    let (since, hold) = fixture.lease.hold_timestamp(&former, ReadTime::Latest).await.unwrap();
+    fixture.client.rename_collection(&former[0], "t/b").await.unwrap();
+    let renamed = [fixture.resolve("t/b").await];
+    let both = [(renamed[0].clone(), since), (former[0].clone(), since.next())];
+    assert_renamed(hold.add(&both, HoldMode::Exact).await);
+    hold.add(&both[..1], HoldMode::Exact).await.unwrap();
+
+    hold.downgrade(&former[0], since.next());
+    assert_error_kind(hold.set_lags(&[(former[0].clone(), Duration::ZERO)]), ErrorKind::Invalid);
+    hold.remove(&former).await.unwrap();
+    assert_eq!((hold.get_since(&renamed[0]), fixture.count_holds().await), (Some(since), 1));
+    hold.remove(&renamed).await.unwrap();
+    assert_eq!(fixture.count_holds().await, 0);
 }

@@ -36,7 +36,8 @@ async fn ignore_packet_delayed_past_abort_fence_and_their_cleanup() {
     let mut acquires = Vec::new();
     for (sequence, table) in (2..).zip(&tables) {
         let sinces = CollectionTimes::new(vec![(table.id(), Timestamp::MIN)]);
-        let mutation = Mutation::AcquireHolds { hold: 1, sinces, is_exact: false };
+        let mutation =
+            Mutation::AcquireHolds { hold: 1, sinces, is_exact: false, name_versions: Vec::new() };
         let attempt = build_attempt(sequence, 2);
         let acquire = DataRequest::Mutate { partition: table.partition(), attempt, mutation };
         store.send_attempt(&acquire).await.unwrap();

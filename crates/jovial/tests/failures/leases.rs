@@ -102,7 +102,12 @@ async fn refuse_every_mutation_of_replaced_leader_on_untouched_partitions() {
         mutation,
     };
     let at = |timestamp| CollectionTimes::new(vec![(source.id(), Timestamp(timestamp))]);
-    let acquire = |hold| Mutation::AcquireHolds { hold, sinces: at(1), is_exact: false };
+    let acquire = |hold| Mutation::AcquireHolds {
+        hold,
+        sinces: at(1),
+        is_exact: false,
+        name_versions: Vec::new(),
+    };
     let open_writer = Mutation::OpenWriters(vec![(source.id(), None)]);
     store.send_attempt(&mutate(acquire(1))).await.unwrap();
     assert_eq!(

@@ -221,15 +221,14 @@ pub async fn resolve_collections_at(
         let descriptions = client.describe_collections(&collections).await.ok()?;
         let collections =
             Vec::from_iter(collections.iter().map(|it| it.with_history_version(None)));
-        let is_selected = collections.iter().zip(&descriptions).all(|(collection, state)| {
-            if timestamp < Timestamp::TIMELINE_START {
-                history_version.is_none_or(|version| version == state.history_version)
-            } else {
-                state.created_at <= timestamp
-                    && (collection.get_name_since() <= timestamp
-                        || history_version == Some(state.history_version))
-            }
-        });
+        let is_selected =
+            collections.iter().zip(&descriptions).all(
+                |(collection, state)| match history_version {
+                    Some(version) => version == state.history_version,
+                    None if timestamp < Timestamp::TIMELINE_START => true,
+                    None => state.created_at.max(collection.get_name_since()) <= timestamp,
+                },
+            );
         is_selected.then_some(collections)
     };
     // The lookups are concurrent, since the partition that either one needs may be unavailable.

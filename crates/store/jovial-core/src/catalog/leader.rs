@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, Setting,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, NewCollection, RestoreStep, Setting,
     split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
@@ -29,6 +29,10 @@ use crate::{Caller, Monotonic, Now};
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the time that has passed is logged, while there are savepoints.
 const AGING_INTERVAL: Duration = Duration::from_secs(1);
+/// The most time that one entry logs. After a longer interval the leader was paused or had no quorum,
+/// so no owner could advance its savepoint.
+const MAX_AGING_STEP: Duration = AGING_INTERVAL.saturating_mul(2);
+const PENDING_RENAME_REASON: &str = "a partition has not applied the rename of a collection";
 /// The capacity, as a [`FairShare`], for the weights of the mutations that are not applied.
 const MAX_PROPOSED_WEIGHT: usize = 1024;
 /// A mutation weighs 1, and 1 more for this many collections.
@@ -55,6 +59,8 @@ struct Proposer {
     weight: usize,
     /// The collections that the mutation drops.
     dropped: BTreeSet<CollectionId>,
+    /// The collections that it renames.
+    renamed: Vec<CollectionId>,
 }
 
 #[derive(Debug)]
@@ -185,7 +191,13 @@ impl CatalogLeader {
                     CatalogMutation::DropCollections(ids) => ids.iter().copied().collect(),
                     _ => BTreeSet::new(),
                 };
-                let proposer = Proposer { caller, principal: principal.clone(), weight, dropped };
+                let renamed = match &mutation {
+                    CatalogMutation::RenameCollection { .. }
+                    | CatalogMutation::SwapCollections(_) => mutation.get_collection_ids().to_vec(),
+                    _ => Vec::new(),
+                };
+                let proposer =
+                    Proposer { caller, principal: principal.clone(), weight, dropped, renamed };
                 self.propose(
                     context,
                     Some(proposer),
@@ -209,26 +221,40 @@ impl CatalogLeader {
             return Some(format!("the recovered catalog waits for partitions {partitions:?}"));
         }
         if view.uses_changing_name(request) {
-            return Some("a partition has not applied the rename of a collection".into());
+            return Some(PENDING_RENAME_REASON.into());
         }
-        let CatalogRequest::Mutate {
-            mutation:
-                CatalogMutation::CreateCollections { collections, .. }
-                | CatalogMutation::CreateHiddenCollections(collections)
-                | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. },
-            ..
-        } = request
-        else {
-            return None;
-        };
-        // Once a name resolves to its new collection, the previous one must accept no write.
-        let drops = self.proposed.iter().flatten().map(|proposer| &proposer.dropped);
+        let CatalogRequest::Mutate { mutation, .. } = request else { return None };
+        self.find_overlapping_owner(view, mutation)
+    }
+
+    /// Returns why `mutation` could give a name two owners at one timestamp, if it could. A partition
+    /// logs a change above every drop that was reported before the change began, and above no other.
+    fn find_overlapping_owner(
+        &self,
+        view: &CatalogView,
+        mutation: &CatalogMutation,
+    ) -> Option<String> {
+        let proposers = || self.proposed.iter().flatten();
+        // The other half of a swap would take the name without waiting for this drop.
+        if let CatalogMutation::DropCollections(ids) = mutation {
+            let pending = view.iter_renaming().map(|entry| &entry.id);
+            let renamed =
+                BTreeSet::from_iter(pending.chain(proposers().flat_map(|it| &it.renamed)));
+            let is_renamed = ids.iter().any(|id| renamed.contains(id));
+            return is_renamed.then(|| PENDING_RENAME_REASON.into());
+        }
+        let drops = proposers().map(|proposer| &proposer.dropped);
         let drops: Vec<_> = drops.filter(|dropped| !dropped.is_empty()).collect();
         let is_being_dropped = |name: &&str| match view.find_collection(name) {
             Some(entry) => drops.iter().any(|dropped| dropped.contains(&entry.id)),
             None => view.iter_dropped((*name).into()).any(|it| !self.reports.is_drop_applied(it)),
         };
-        let name = collections.iter().map(|new| &*new.name).find(is_being_dropped)?;
+        let name = match mutation {
+            CatalogMutation::RenameCollection { name, .. } => {
+                Some(&**name).filter(is_being_dropped)
+            }
+            _ => get_new_collections(mutation).iter().map(|new| &*new.name).find(is_being_dropped),
+        }?;
         Some(format!("the partition of the previous collection {name:?} has not applied its drop"))
     }
 
@@ -440,7 +466,7 @@ impl CatalogLeader {
     fn age_savepoints(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let elapsed = now - std::mem::replace(&mut self.aged_at, now);
-        self.propose(context, None, Action::AgeSavepoints(elapsed));
+        self.propose(context, None, Action::AgeSavepoints(elapsed.min(MAX_AGING_STEP)));
     }
 
     /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the
@@ -495,15 +521,17 @@ fn list_new_names<'a>(
     view: &CatalogView,
     mutation: &'a CatalogMutation,
 ) -> impl Iterator<Item = &'a str> {
-    let collections = match mutation {
+    let names = get_new_collections(mutation).iter().map(|new| &*new.name);
+    names.filter(|name| view.find_collection(name).is_none())
+}
+
+fn get_new_collections(mutation: &CatalogMutation) -> &[NewCollection] {
+    match mutation {
         CatalogMutation::CreateCollections { collections, .. }
         | CatalogMutation::CreateHiddenCollections(collections)
-        | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
-            &collections[..]
-        }
+        | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => collections,
         _ => &[],
-    };
-    collections.iter().map(|new| &*new.name).filter(|name| view.find_collection(name).is_none())
+    }
 }
 
 /// Returns the first action after a forced quorum or a vouch.

@@ -8,6 +8,8 @@
 //!    timestamps as `renamed_at`.
 //!
 //! So every use of a former name is at or below `renamed_at`, and every use of a new one begins above it.
+//! Step 1 waits until the drop of the new name's previous owner is applied, and a drop waits for step 3,
+//! so `renamed_at` is also above that drop.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

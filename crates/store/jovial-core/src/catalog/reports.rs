@@ -101,7 +101,8 @@ impl CollectionReports {
     }
 
     fn select_ended_renames(&self, view: &CatalogView) -> AppliedRenames {
-        // Once a name resolves to its new collection, a dropped one of that name must accept no write.
+        // A leader of release 0.6.0 began a rename before the drop of the name's previous owner was
+        // applied, and a forced recovery can drop one half of a swap. That owner must accept no write.
         let is_free =
             |name: &Arc<str>| view.iter_dropped(name.clone()).all(|it| self.is_drop_applied(it));
         let ended = view.iter_ended_renames(&self.renamed).map(|(entry, _)| entry);

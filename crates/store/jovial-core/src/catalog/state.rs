@@ -542,13 +542,14 @@ impl CatalogState {
     }
 
     /// Returns the entry of each of `collections` after a creation that issued the ids `created`, or
-    /// `None` if one is gone. The successor of a created collection belongs to another caller.
+    /// `None` if one is gone or renamed. The successor of a created collection belongs to another caller.
     fn find_created(
         &self,
         collections: &[NewCollection],
         created: Range<u32>,
     ) -> Option<Vec<&CollectionEntry>> {
-        let created = created.map(|id| self.view.get_collection(CollectionId(id)));
+        let created = created
+            .map(|id| self.view.get_collection(CollectionId(id)).filter(|it| it.naming.is_none()));
         let created: BTreeMap<&str, _> =
             created.map(|entry| entry.map(|it| (&*it.name, it))).collect::<Option<_>>()?;
         let find_entry = |new: &NewCollection| {

@@ -166,7 +166,7 @@ impl ControlLink {
             let reports = report.partitions.iter().map(|partition| &partition.collections);
             reports.filter(|it| {
                 let count = it.dropped.len() + it.removed.len() + it.imported.len();
-                count + it.failed_moves.len() > 0 || it.copies.is_some()
+                count + it.failed_moves.len() + it.renamed.len() > 0 || it.copies.is_some()
             })
         }
         if iter_news(&report).next().is_some() && !iter_news(&report).eq(iter_news(&self.report)) {

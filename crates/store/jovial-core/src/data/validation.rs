@@ -202,9 +202,12 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
         Mutation::StageUpdates { updates, .. } => {
             validate_rows(updates.iter().map(|(_, rows)| rows))
         }
-        Mutation::AcquireHolds { sinces, .. }
-        | Mutation::AcquireSkippableHolds { sinces, .. }
-        | Mutation::DowngradeHolds { sinces, .. }
+        Mutation::AcquireHolds { sinces, name_versions, .. }
+        | Mutation::AcquireSkippableHolds { sinces, name_versions, .. } => {
+            check_limit("collection_count", sinces.len(), MAX_MUTATION_COLLECTIONS)?;
+            check_limit("name_version_count", name_versions.len(), sinces.len())
+        }
+        Mutation::DowngradeHolds { sinces, .. }
         | Mutation::DowngradeHoldsUnlogged { sinces, .. }
         | Mutation::AdvanceHolds { exceptions: sinces, .. } => {
             check_limit("collection_count", sinces.len(), MAX_MUTATION_COLLECTIONS)

@@ -109,12 +109,14 @@ impl Partition {
                 return self.share_writer(lease, *source, *generation);
             }
             Mutation::CancelAttempt { sequence } => return self.cancel_attempt(id, *sequence),
-            Mutation::AcquireHolds { hold, sinces, is_exact } => {
+            Mutation::AcquireHolds { hold, sinces, is_exact, name_versions } => {
+                self.check_held_names(sinces, name_versions)?;
                 let protection =
                     if *is_exact { GapProtection::All } else { GapProtection::AboveZero };
                 return self.acquire_holds((lease, *hold), sinces, protection, stamp);
             }
-            Mutation::AcquireSkippableHolds { hold, sinces } => {
+            Mutation::AcquireSkippableHolds { hold, sinces, name_versions } => {
+                self.check_held_names(sinces, name_versions)?;
                 return self.acquire_holds((lease, *hold), sinces, GapProtection::None, stamp);
             }
             Mutation::DowngradeHolds { hold, sinces }

@@ -2,9 +2,11 @@
 
 use jovial_proto::Refusal;
 use jovial_proto::control::Naming;
+use jovial_proto::data::TransactionPart;
 use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
 
-use super::{Collection, Effect, Partition, Placement};
+use super::undecided::iter_used;
+use super::{Collection, Effect, Partition, Placement, Rules};
 
 impl Collection {
     pub fn get_name_version(&self) -> u64 {
@@ -49,12 +51,32 @@ impl Partition {
         effects.extend([Effect::PlacementChanged(id), Effect::ReportChanged]);
     }
 
+    /// Refuses an acquire of `sinces` unless each collection has its entry of `name_versions`.
+    pub(super) fn check_held_names(
+        &self,
+        sinces: &[(CollectionId, Timestamp)],
+        name_versions: &[Option<u64>],
+    ) -> Result<(), Refusal> {
+        if self.rules < Rules::Version6 {
+            return Ok(());
+        }
+        sinces.iter().zip(name_versions).try_for_each(|((id, _), name_version)| {
+            name_version.map_or(Ok(()), |it| self.get_served(*id)?.check_name_version(*id, it))
+        })
+    }
+
     /// Returns a timestamp at or above every use of `id` under an earlier name version than
     /// `name_version`, or `None` while one may follow.
     pub fn find_former_name_end(&self, id: CollectionId, name_version: u64) -> Option<Timestamp> {
         let state = self.collections.get(&id)?;
-        // A transaction that has a yes vote here may commit at any later timestamp.
-        if state.get_name_version() != name_version || self.has_undecided_on(id) {
+        // A transaction that has a yes vote here may commit at any later timestamp. One that has
+        // `name_version` is from a handle by id, and a steady load of those must not delay the rename.
+        let has_former_name = |part: &TransactionPart| {
+            part.name_versions.get(&id) != Some(&name_version) && iter_used(part).any(|it| it == id)
+        };
+        if state.get_name_version() != name_version
+            || self.iter_undecided_parts().any(has_former_name)
+        {
             return None;
         }
         Some(match state.kind {

@@ -294,7 +294,7 @@ impl Partition {
         lagging_tables
     }
 
-    fn iter_undecided_parts(&self) -> impl Iterator<Item = &TransactionPart> {
+    pub(super) fn iter_undecided_parts(&self) -> impl Iterator<Item = &TransactionPart> {
         self.undecided().values().map(|undecided| &undecided.transaction.part)
     }
 

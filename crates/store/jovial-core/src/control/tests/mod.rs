@@ -1,6 +1,7 @@
 //! The timing of leases, the timeline and the catalog across failures, in virtual time.
 
 mod cluster;
+mod names;
 
 use std::time::Duration;
 

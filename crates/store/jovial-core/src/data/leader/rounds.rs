@@ -221,7 +221,12 @@ mod tests {
         let (mut fixture, table) = (Fixture::new(), CollectionId(4000));
         let held = fixture.partition.closed();
         let sinces = [(table, held)].into_iter().collect();
-        fixture.apply_mutation(Mutation::AcquireHolds { hold: 1, sinces, is_exact: true });
+        fixture.apply_mutation(Mutation::AcquireHolds {
+            hold: 1,
+            sinces,
+            is_exact: true,
+            name_versions: Vec::new(),
+        });
         fixture.rounds.request_sinces(&fixture.partition, &[table, CollectionId(9999), table]);
         assert_eq!(fixture.apply_batches(), (vec![table], 1));
         assert_eq!(fixture.partition.collections()[&table].since, held);

@@ -221,8 +221,13 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
     fixture.update_catalog(&[TABLE, SOURCE], None);
     let sinces = CollectionTimes::new(vec![(TABLE, Timestamp::MIN)]);
     for mutation in [
-        Mutation::AcquireHolds { hold: 1, sinces: sinces.clone(), is_exact: false },
-        Mutation::AcquireSkippableHolds { hold: 1, sinces },
+        Mutation::AcquireHolds {
+            hold: 1,
+            sinces: sinces.clone(),
+            is_exact: false,
+            name_versions: Vec::new(),
+        },
+        Mutation::AcquireSkippableHolds { hold: 1, sinces, name_versions: Vec::new() },
     ] {
         assert_eq!(fixture.send_mutation(mutation), Err(MASKED));
     }
@@ -238,7 +243,13 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
     assert_eq!(fixture.filter_request(reservation).unwrap_err(), expected);
 
     let sinces = CollectionTimes::new(vec![(ACME_TABLE, Timestamp::MIN)]);
-    fixture.send_mutation(Mutation::AcquireSkippableHolds { hold: 1, sinces }).unwrap();
+    fixture
+        .send_mutation(Mutation::AcquireSkippableHolds {
+            hold: 1,
+            sinces,
+            name_versions: Vec::new(),
+        })
+        .unwrap();
     let request = fixture.filter_request(DataRequest::Describe {
         partition: PARTITION,
         collections: vec![TABLE, SOURCE, ACME_TABLE],

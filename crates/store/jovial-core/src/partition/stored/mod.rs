@@ -29,6 +29,8 @@ static FORMAT: FormatHistory = FormatHistory::new(
     &[
         ("Collection.stable_upper", FieldRule::Discardable),
         ("LossCheck.last_moved_write", FieldRule::Discardable),
+        ("Mutation.AcquireHolds.name_versions", FieldRule::Discardable),
+        ("Mutation.AcquireSkippableHolds.name_versions", FieldRule::Discardable),
         ("Partition.ahead_records", FieldRule::Discardable),
         ("Partition.deleted_ahead_intervals", FieldRule::Discardable),
         ("ReadPage.updates_after", FieldRule::Discardable),

@@ -199,7 +199,12 @@ fn grant_no_exact_hold_that_a_gap_can_cover() {
     assert_error_kind(fixture.mutate(103, create_hold(SOURCE, 5)), ErrorKind::Compacted);
     assert_eq!(fixture.mutate(104, create_hold(SOURCE, 20)), refused_with(not_computed(20)));
     let at = |timestamp| [(SOURCE, Timestamp(timestamp))].into_iter().collect();
-    let at_least = Mutation::AcquireHolds { hold: 1, sinces: at(5), is_exact: false };
+    let at_least = Mutation::AcquireHolds {
+        hold: 1,
+        sinces: at(5),
+        is_exact: false,
+        name_versions: Vec::new(),
+    };
     assert_eq!(fixture.mutate(105, at_least), succeeded_with(Outcome::Sinces(at(10))));
 }
 
@@ -262,7 +267,10 @@ fn end_descriptions_and_listings_at_their_limits() {
     );
     for hold in 0..20 {
         let sinces = [(TABLE, Timestamp(50))].into_iter().collect();
-        fixture.mutate(101 + hold, Mutation::AcquireHolds { hold, sinces, is_exact: true });
+        fixture.mutate(
+            101 + hold,
+            Mutation::AcquireHolds { hold, sinces, is_exact: true, name_versions: Vec::new() },
+        );
     }
     let list = |after| fixture.partition.list_holds(&[TABLE; 2048], after).unwrap();
     let (first, second) = (list(None), list(Some((LEASE, 15))));

@@ -194,6 +194,7 @@ fn create_hold(collection: CollectionId, since: u64) -> Mutation {
         hold: 1,
         sinces: [(collection, Timestamp(since))].into_iter().collect(),
         is_exact: true,
+        name_versions: Vec::new(),
     }
 }
 
