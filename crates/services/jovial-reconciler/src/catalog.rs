@@ -23,7 +23,7 @@ use crate::definition::{
     DefinitionRecord, decode_definitions, decode_records, encode_record,
     get_assignments_table_spec, get_views_table_spec, validate_cluster_name,
 };
-use crate::drops::complete_drop;
+use crate::drops::resume_drop;
 use crate::replacement::remove_predecessor;
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
@@ -196,7 +196,7 @@ pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     for (record, entry) in records.iter().zip(client.get_catalog_entries(&ids).await?) {
         match entry.filter(|entry| !entry.is_dropped) {
             None => retract_definition(lease, &record.view.output).await?,
-            Some(_) if record.is_dropping => complete_drop(lease, &record.view.output).await?,
+            Some(_) if record.is_dropping => resume_drop(lease, record, &ids).await?,
             Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),
             Some(_) if record.predecessor.is_some() => {
                 if let Err(error) = remove_predecessor(lease, record).await {

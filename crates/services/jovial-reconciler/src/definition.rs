@@ -86,14 +86,25 @@ pub(crate) struct DefinitionRecord {
     /// A drop has found that no view reads this one, and none may from then on.
     #[serde(default)]
     pub is_dropping: bool,
+    /// With `is_dropping`, if the drop named a collection: the view is dropped only together with that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drop_target: Option<DropTarget>,
     /// The definition that `view` replaces, which is maintained until `view` has taken effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<ViewDefinition>,
 }
 
+/// A collection that a drop has named, which is the marked view or one that the view depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DropTarget {
+    pub id: CollectionId,
+    /// The catalog refuses the drop once the collection has another.
+    pub name_version: u64,
+}
+
 impl DefinitionRecord {
     pub fn new(view: ViewDefinition) -> Self {
-        Self { view, is_dropping: false, predecessor: None }
+        Self { view, is_dropping: false, drop_target: None, predecessor: None }
     }
 
     pub fn iter_definitions(&self) -> impl Iterator<Item = &ViewDefinition> {

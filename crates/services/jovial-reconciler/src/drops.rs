@@ -1,14 +1,21 @@
 //! Dropping views, and collections that views may read.
+//!
+//! A drop by name takes effect in the catalog, which checks the names. The marks on the definitions
+//! precede that, so each records the [`DropTarget`] that it depends on, and is removed if that stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, Lease,
-    LeaseOptions, OwnerKind, ReadTarget, Result, Snapshot, Transaction,
+    LeaseOptions, OwnerKind, ReadTarget, Result, Snapshot, Transaction, is_rename_error,
 };
 
-use crate::catalog::{ensure_table, ignore_not_found, read_records, retract_definition};
-use crate::definition::{DefinitionRecord, decode_records, encode_record, get_views_table_spec};
+use crate::catalog::{
+    ensure_table, ignore_not_found, read_records, retract_definition, select_live_ids,
+};
+use crate::definition::{
+    DefinitionRecord, DropTarget, decode_records, encode_record, get_views_table_spec,
+};
 use crate::{CollectionReference, list_views, repair_views};
 
 /// What a drop does about the views that read its collections.
@@ -38,31 +45,11 @@ pub async fn drop_collections(
     if mode == DropMode::Force || !has_affected_view(client, &ids, mode).await? {
         return client.drop_collections(collections).await.map(|()| Vec::new());
     }
-    // Once the views are marked, the drop completes whatever the names are by then.
-    client.check_names(collections).await?;
-    let collections = &Vec::from_iter(collections.iter().map(Collection::follow_renames));
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "drop")).await?;
     let drop_all = async {
         repair_views(&lease).await?;
         let names = list_view_names(client).await?;
-        let views = mark_definitions(&lease, &ids, mode, &is_authorized, &names).await?;
-        let result = client.drop_collections(collections).await;
-        if views.is_empty() {
-            return result.map(|()| Vec::new());
-        }
-        let complete = async {
-            // Another call may have dropped a marked view, and the catalog drops all or none.
-            if ignore_not_found(result)?.is_none() {
-                for collection in collections.chunks(1) {
-                    ignore_not_found(client.drop_collections(collection).await)?;
-                }
-            }
-            for view in &views {
-                complete_drop(&lease, view).await?;
-            }
-            Ok(())
-        };
-        complete.await.map_err(describe_incomplete_drop)?;
+        let views = drop_with_views(&lease, collections, mode, &is_authorized, &names).await?;
         let others = views.iter().filter(|it| !ids.contains(&it.id));
         Ok(others.map(|it| get_name(&names, it).to_owned()).collect())
     };
@@ -70,6 +57,120 @@ pub async fn drop_collections(
     // A lease that is not closed expires by itself.
     let _ = lease.close().await;
     result
+}
+
+/// Drops `collections` and, for a cascade, their readers. Returns the views among them all.
+async fn drop_with_views(
+    lease: &Lease,
+    collections: &[Collection],
+    mode: DropMode,
+    is_authorized: &(impl Fn(&str) -> bool + Sync),
+    names: &ViewNames,
+) -> Result<Vec<CollectionReference>> {
+    let client = lease.client();
+    client.check_names(collections).await?;
+    let get_target = |it: &Collection| {
+        let target = DropTarget { id: it.id(), name_version: it.get_name_version() };
+        (it.id(), Some(target).filter(|_| !it.follows_renames()))
+    };
+    let targets = collections.iter().map(get_target).collect();
+    let marks = mark_definitions(lease, &targets, mode, is_authorized, names).await?;
+    let mut views = Vec::from_iter(marks.records.iter().map(|it| it.view.output.clone()));
+    let result = client.drop_collections(collections).await;
+    if let Some(error) = result.as_ref().err().filter(|error| is_rename_error(error)) {
+        return Err(cancel_drop(lease, &marks, error).await);
+    }
+    if views.is_empty() {
+        return result.map(|()| views);
+    }
+    let complete = async {
+        // Another call may have dropped a marked view, and the catalog drops all or none.
+        if ignore_not_found(result)?.is_none() {
+            for collection in collections.chunks(1) {
+                match client.drop_collections(collection).await {
+                    Err(error) if is_rename_error(&error) => return Err(error),
+                    result => ignore_not_found(result)?,
+                };
+            }
+        }
+        // Another call may have removed marks before the catalog's change, and added a reader.
+        if mode == DropMode::Cascade {
+            let ids = targets.keys().copied().chain(views.iter().map(|view| view.id));
+            let dropped = ids.map(|id| (id, None)).collect();
+            let later = mark_definitions(lease, &dropped, mode, is_authorized, names).await?;
+            let known_ids = BTreeSet::from_iter(views.iter().map(|view| view.id));
+            let outputs = later.records.into_iter().map(|record| record.view.output);
+            views.extend(outputs.filter(|output| !known_ids.contains(&output.id)));
+        }
+        for view in &views {
+            complete_drop(lease, view).await?;
+        }
+        Ok(())
+    };
+    complete.await.map_err(describe_incomplete_drop)?;
+    Ok(views)
+}
+
+/// Removes `marks` after the catalog has refused their drop with `refusal`. Returns the drop's error.
+async fn cancel_drop(lease: &Lease, marks: &Marks, refusal: &Error) -> Error {
+    let remove_marks = async {
+        for record in &marks.records {
+            remove_mark(lease, record).await?;
+        }
+        let ids = marks.records.iter().map(|record| record.view.output.id);
+        Ok(select_live_ids(lease.client(), ids).await?.len() == marks.records.len())
+    };
+    match remove_marks.await {
+        Ok(true) if !marks.has_cancelled_replacement => refusal.clone(),
+        Ok(_) => Error::new(
+            ErrorKind::Indeterminate,
+            format!("the drop has taken effect only on some views: {}", refusal.message),
+        ),
+        Err(error) => describe_incomplete_drop(error),
+    }
+}
+
+/// Ends the drop that has marked `record`, whose caller may have crashed. `view_ids` are those of all views.
+pub(crate) async fn resume_drop(
+    lease: &Lease,
+    record: &DefinitionRecord,
+    view_ids: &[CollectionId],
+) -> Result<()> {
+    let client = lease.client();
+    if let Some(target) = record.drop_target {
+        // The caller may have gone on to write a table or a source that its failed drop has left.
+        if view_ids.contains(&target.id) {
+            let view =
+                client.find_collections(&[target.id]).await?.remove(0).map(|it| it.pin_name());
+            if let Some(view) = view.filter(|it| it.get_name_version() == target.name_version) {
+                ignore_not_found(client.drop_collections(&[view]).await)?;
+            }
+        }
+        if !select_live_ids(client, [target.id].into_iter()).await?.is_empty() {
+            return remove_mark(lease, record).await;
+        }
+    }
+    complete_drop(lease, &record.view.output).await
+}
+
+/// Has no effect if the view's record no longer has the mark of `marked`.
+async fn remove_mark(lease: &Lease, marked: &DefinitionRecord) -> Result<()> {
+    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let get_mark = |it: &DefinitionRecord| (it.view.output.id, it.is_dropping, it.drop_target);
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        for row in snapshot.rows(0) {
+            if let Some(record) = decode_records([row]).pop()
+                && get_mark(&record) == get_mark(marked)
+            {
+                let unmarked = DefinitionRecord { is_dropping: false, drop_target: None, ..record };
+                transaction.write(&table, row.key, row.value, -row.diff);
+                transaction.write(&table, row.key, &encode_record(&unmarked), 1);
+            }
+        }
+        Ok(())
+    };
+    let target = ReadTarget::key(&table, marked.view.output.name.as_bytes());
+    lease.read_then_write(&[target], plan).await.map(drop)
 }
 
 /// The current name of each view.
@@ -106,8 +207,9 @@ async fn has_affected_view(
 }
 
 fn describe_incomplete_drop(error: Error) -> Error {
-    let message =
-        format!("the next creation or drop of a view completes the drop of the views: {error}");
+    let message = format!(
+        "the next creation or drop of a view completes or cancels the drop of the views: {error}"
+    );
     Error::new(ErrorKind::Indeterminate, message)
 }
 
@@ -125,23 +227,31 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let tenant = name.split('/').next();
     // The caller may be a tenant, which must not learn the names of another's views.
     let is_own = |reader: &str| reader.split('/').next() == tenant;
-    let marked =
-        mark_definitions(lease, &[*id].into(), DropMode::Restrict, &is_own, &names).await?;
-    // Another call may have marked it, and then retracts the definition.
-    let unmarked = CollectionReference { id: *id, name: name.to_owned() };
-    complete_drop(lease, marked.first().unwrap_or(&unmarked))
-        .await
-        .map_err(describe_incomplete_drop)
+    // Another call may have dropped it since the listing.
+    let Some(view) = client.find_collections(&[*id]).await?.remove(0) else { return Ok(()) };
+    if view.name() != name {
+        return Err(Error::new(ErrorKind::NotFound, format!("collection {name} was renamed")));
+    }
+    match drop_with_views(lease, &[view.pin_name()], DropMode::Restrict, &is_own, &names).await {
+        Err(error) if error.kind == ErrorKind::NotFound && !is_rename_error(&error) => Ok(()),
+        result => result.map(drop),
+    }
 }
 
-/// Begins the drop of the views among `ids` and, for a cascade, of their readers. Returns them all.
+/// What the first step of a drop has changed.
+struct Marks {
+    records: Vec<DefinitionRecord>,
+    has_cancelled_replacement: bool,
+}
+
+/// Begins the drop of the views among `targets` and, for a cascade, of their readers.
 async fn mark_definitions(
     lease: &Lease,
-    ids: &BTreeSet<CollectionId>,
+    targets: &BTreeMap<CollectionId, Option<DropTarget>>,
     mode: DropMode,
     is_authorized: &(impl Fn(&str) -> bool + Sync),
     names: &ViewNames,
-) -> Result<Vec<CollectionReference>> {
+) -> Result<Marks> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let revisions = fetch_replaced_revisions(lease.client()).await?;
     let select_effective = |record: &DefinitionRecord| {
@@ -151,14 +261,15 @@ async fn mark_definitions(
         let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
         let mut records = Vec::from_iter(snapshot.rows(0).filter_map(decode_row));
         records.retain(|(_, record)| !record.is_dropping);
-        let mut ids = ids.clone();
+        // Each collection to drop, with the target that it depends on.
+        let mut targets = targets.clone();
         let mut dropped =
-            Vec::from_iter(records.extract_if(.., |it| ids.contains(&it.1.view.output.id)));
+            Vec::from_iter(records.extract_if(.., |it| targets.contains_key(&it.1.view.output.id)));
         loop {
-            let is_reader = |it: &mut (_, DefinitionRecord)| {
-                select_effective(&it.1).inputs.iter().any(|it| ids.contains(&it.id))
+            let find_target = |record: &DefinitionRecord| {
+                select_effective(record).inputs.iter().find_map(|it| targets.get(&it.id).copied())
             };
-            let readers = Vec::from_iter(records.extract_if(.., is_reader));
+            let readers = Vec::from_iter(records.extract_if(.., |it| find_target(&it.1).is_some()));
             if readers.is_empty() {
                 break;
             }
@@ -168,10 +279,14 @@ async fn mark_definitions(
                 mode,
                 is_authorized,
             )?;
-            ids.extend(outputs.iter().map(|output| output.id));
+            let inherited =
+                readers.iter().map(|(_, it)| (it.view.output.id, find_target(it).flatten()));
+            let inherited = Vec::from_iter(inherited);
+            targets.extend(inherited);
             dropped.extend(readers);
         }
-        records.retain(|(_, record)| record.iter_inputs().any(|it| ids.contains(&it.id)));
+        records.retain(|(_, record)| record.iter_inputs().any(|it| targets.contains_key(&it.id)));
+        let has_cancelled_replacement = !records.is_empty();
         for (row, record) in records {
             let effective = select_effective(&record);
             if effective.revision != record.view.revision {
@@ -185,14 +300,15 @@ async fn mark_definitions(
                 1,
             );
         }
-        let mut outputs = Vec::new();
+        let mut records = Vec::new();
         for (row, record) in dropped {
-            outputs.push(record.view.output.clone());
-            let marked = DefinitionRecord { is_dropping: true, ..record };
+            let drop_target = targets[&record.view.output.id];
+            let marked = DefinitionRecord { is_dropping: true, drop_target, ..record };
             transaction.write(&table, row.key, row.value, -row.diff);
             transaction.write(&table, row.key, &encode_record(&marked), 1);
+            records.push(marked);
         }
-        Ok(outputs)
+        Ok(Marks { records, has_cancelled_replacement })
     };
     Ok(lease.read_then_write(&[ReadTarget::all(&table)], plan).await?.1)
 }
@@ -228,7 +344,7 @@ fn check_readers(
 }
 
 /// Drops the source of a view whose definition is marked, and retracts the definition.
-pub(crate) async fn complete_drop(lease: &Lease, output: &CollectionReference) -> Result<()> {
+async fn complete_drop(lease: &Lease, output: &CollectionReference) -> Result<()> {
     let client = lease.client();
     let drop_source = async {
         client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await

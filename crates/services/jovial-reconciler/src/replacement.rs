@@ -11,9 +11,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use jovial_client::{
-    Client, Collection, CollectionId, Error, ErrorKind, Lease, ReadTarget, ReadTime, Result,
-    Snapshot, Timestamp, Transaction,
+    Client, Collection, CollectionId, CollectionKind, Error, ErrorKind, Lease, ReadTarget,
+    ReadTime, Result, Snapshot, Timestamp, Transaction,
 };
 
 use crate::catalog::{
@@ -46,7 +47,8 @@ pub async fn replace_view(
 /// definition. It is safe to repeat. It cancels a replacement that has yet to take effect.
 ///
 /// Fails with `unavailable` if the view does not reach the present, since the new inputs may lack
-/// its next timestamps.
+/// its next timestamps. A view that stands still because a rename has ended the writes to a replaced
+/// input gets a gap instead.
 pub async fn begin_replacement(
     lease: &Lease,
     workload: &dyn Workload,
@@ -82,7 +84,9 @@ pub async fn begin_replacement(
     check_chains(&records, &inputs, Some(output.id()))?;
     let hold = CreationHold::acquire(lease, &distinct_inputs).await?;
     let created_at = hold.created_at;
-    wait_for_timestamp(client, &output, created_at).await?;
+    if !has_abandoned_input(client, effective, &distinct_inputs, created_at).await? {
+        wait_for_timestamp(client, &output, created_at).await?;
+    }
     let view = ViewDefinition {
         plan: plan.to_owned(),
         inputs: inputs.iter().map(Into::into).collect(),
@@ -228,6 +232,31 @@ async fn update_record(
 
 async fn resolve_output(client: &Client, view: &ViewDefinition) -> Result<Collection> {
     Ok(client.resolve_collection_ids(&[view.output.id]).await?.remove(0))
+}
+
+/// Returns whether `view` reads a source that is not among `new_inputs`, has been renamed, and does not
+/// reach `timestamp` within half the timeout. Its writer has gone on with the name, so no wait would end.
+async fn has_abandoned_input(
+    client: &Client,
+    view: &ViewDefinition,
+    new_inputs: &[Collection],
+    timestamp: Timestamp,
+) -> Result<bool> {
+    let mut ids = Vec::from_iter(view.inputs.iter().map(|input| input.id));
+    ids.retain(|id| new_inputs.iter().all(|input| input.id() != *id));
+    let mut sources = Vec::from_iter(client.find_collections(&ids).await?.into_iter().flatten());
+    sources.retain(|it| it.kind() == CollectionKind::Source && it.get_name_version() > 0);
+    let (waiting_client, time) =
+        (client.with_timeout(client.timeout() / 2), ReadTime::At(timestamp));
+    let waiting_client = &waiting_client;
+    let is_abandoned = |source: Collection| async move {
+        let read = waiting_client.read(&[ReadTarget::key(&source, b"")], time).await;
+        if !read.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+            return Ok::<_, Error>(false);
+        }
+        Ok(client.describe_collection(&source).await?.upper <= timestamp)
+    };
+    Ok(try_join_all(sources.into_iter().map(is_abandoned)).await?.contains(&true))
 }
 
 /// Waits until `output` has computed or skipped `timestamp`.
