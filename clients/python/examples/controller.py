@@ -7,12 +7,16 @@ successor starts, so only one of them ever appends a timestamp.
 """
 
 import sys
+import time
 
 import jovial
 
+RESTART_DELAY_SECS = 0.2
 RESTARTING_ERRORS = (
+    jovial.CompactedError,
     jovial.FencedError,
     jovial.IndeterminateError,
+    jovial.NotFoundError,
     jovial.OverloadedError,
     jovial.UnavailableError,
 )
@@ -23,7 +27,8 @@ def maintain_count(
 ) -> None:
     """Continues from the output's upper, so that the count is exact at every timestamp."""
     writer = leadership.open_writer(output)
-    # The previous leader's hold outlasts its epoch, and has kept this timestamp readable.
+    # The previous leader's hold outlasts its epoch, and has kept this timestamp readable. After a
+    # swap of the table, `since` is the first timestamp of the name's new collection.
     since = leadership.add_holds({table: max(writer.upper - 1, 0)}, at_least=True)[table]
     row_count = sum(row.row_count for row in client.scan(table, timestamp=since))
     if since >= writer.upper:
@@ -50,6 +55,7 @@ def run_controller(addresses: str, table: str, output: str) -> None:
                     maintain_count(client, leadership, table, output)
             except RESTARTING_ERRORS as error:
                 print(f"starting again: {error.kind}", flush=True)
+                time.sleep(RESTART_DELAY_SECS)
 
 
 if __name__ == "__main__":

@@ -55,6 +55,9 @@ def test_example_controller_counts_through_failures() -> None:
                 commit_and_expect(4)
                 cluster.signal_session(0, signal.SIGKILL)
                 commit_and_expect(5)
+                client.create_collections("t/empty")
+                client.swap_collections(TABLE, "t/empty")
+                commit_and_expect(1)
                 assert (first.poll(), second.poll()) == (None, None)
 
 

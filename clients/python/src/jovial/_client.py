@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Literal, Self, TypeVar
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Route
-from jovial._decoding import decode_kind, decode_rows, decode_updates
+from jovial._decoding import create_snapshot, decode_kind, decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError, JovialError
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_request
 from jovial._lease import Lease, LeaseRoute
@@ -210,8 +210,7 @@ class Client:
         timestamp = self._add_offset_versions(targets, timestamp, history_version)
         request = _create_read_request(targets, timestamp, freshness, history_version)
         pages = self._read_pages(request)
-        position = Position(pages[0].timestamp, pages[0].history_versions)
-        return Snapshot(position, list(decode_rows(pages)))
+        return create_snapshot(pages[0], list(decode_rows(pages)))
 
     def scan(
         self,

@@ -1,11 +1,13 @@
 """Turns the columns of responses into rows, with no Python code run for each row."""
 
+import functools
+import operator
 from collections.abc import Iterable, Iterator, Sized
 from itertools import chain, repeat
 from typing import Any, TypeVar
 
 from jovial._errors import InvalidError
-from jovial._types import Kind, Row, Update
+from jovial._types import Kind, Position, Row, Snapshot, Update
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T", Row, Update)
@@ -13,6 +15,13 @@ T = TypeVar("T", Row, Update)
 
 def decode_rows(pages: Iterable[api.ReadResponse]) -> Iterator[Row]:
     return chain.from_iterable(chain.from_iterable(map(_decode_page, pages)))
+
+
+def create_snapshot(first_page: api.ReadResponse, rows: list[Row]) -> Snapshot:
+    versions = first_page.history_versions
+    # A session of release 0.6.0 or earlier sends only the version of each source.
+    combined = first_page.history_version or functools.reduce(operator.xor, versions.values(), 0)
+    return Snapshot(Position(first_page.timestamp, versions), rows, combined or None)
 
 
 def decode_target_rows(pages: Iterable[api.ReadResponse]) -> Iterator[tuple[int, Iterator[Row]]]:

@@ -4,8 +4,8 @@ import bisect
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from jovial._decoding import decode_target_rows
-from jovial._types import Position, Row, Snapshot
+from jovial._decoding import create_snapshot, decode_target_rows
+from jovial._types import Row, Snapshot
 from jovial.v1 import session_pb2 as api
 
 
@@ -28,7 +28,7 @@ class SnapshotCache:
         all_rows: list[Row] = []
         for target_rows in received:
             all_rows += target_rows
-        return Snapshot(Position(pages[0].timestamp, pages[0].history_versions), all_rows)
+        return create_snapshot(pages[0], all_rows)
 
 
 def _apply_updates(rows: list[Row], updates: Iterable[Row]) -> list[Row]:

@@ -1,7 +1,5 @@
 """Arguments and results. Timestamps are in microseconds since the Unix epoch."""
 
-import functools
-import operator
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Self
@@ -124,12 +122,8 @@ class Snapshot:
 
     timestamp: int
     rows: list[Row]
-
-    @property
-    def history_version(self) -> int | None:
-        """Store it with `timestamp`. `None` if every target is a table, or if none was needed."""
-        versions = get_history_versions(self.timestamp).values()
-        return functools.reduce(operator.xor, versions) if versions else None
+    history_version: int | None = field(default=None, compare=False, repr=False)
+    """Store it with `timestamp`. `None` if every target is a table, or if none was needed."""
 
 
 @dataclass(frozen=True)

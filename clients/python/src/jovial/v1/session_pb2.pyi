@@ -272,7 +272,7 @@ class RowBatch(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., timestamp: _Optional[int] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ..., target_index: _Optional[int] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("timestamp", "rows", "reservation", "batches", "updates_after", "history_versions")
+    __slots__ = ("timestamp", "rows", "reservation", "batches", "updates_after", "history_versions", "history_version")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -286,13 +286,15 @@ class ReadResponse(_message.Message):
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     UPDATES_AFTER_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     reservation: int
     batches: _containers.RepeatedCompositeFieldContainer[RowBatch]
     updates_after: int
     history_versions: _containers.ScalarMap[str, int]
-    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    history_version: int
+    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class SplitSnapshotRequest(_message.Message):
     __slots__ = ("collection", "count", "range", "timestamp", "freshness", "history_versions")

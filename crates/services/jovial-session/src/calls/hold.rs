@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use jovial_api as api;
-use jovial_client::{Collection, Error, ErrorKind, LeaseState, ReadHold, Result};
+use jovial_client::{Collection, CollectionId, Error, ErrorKind, LeaseState, ReadHold, Result};
 
-use super::history::{apply_history_versions, list_history_versions};
-use super::{check_entry_count, to_read_time};
+use super::{check_entry_count, retry_stale_names, to_read_time};
 use crate::access::Caller;
 use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
 use crate::session::{
@@ -23,12 +22,26 @@ impl Session {
         check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
         let byte_count = request.collections.len() * TARGET_OVERHEAD_BYTES;
         let permit = self.read_state.take_units(caller, byte_count)?;
-        let collections = self.resolve_current_collections(caller, &request.collections).await?;
-        check_collection_ids(&collections, &request.collection_ids)?;
-        let collections = apply_history_versions(collections, &request.history_versions);
-        let lease = self.get_lease().await?;
-        let (timestamp, hold) =
-            lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
+        let names = &request.collections;
+        let (collections, lease, timestamp, hold) = retry_stale_names(|| async {
+            let mut collections = match &request.collection_ids[..] {
+                [] => self.resolve_current_collections(caller, names).await?,
+                ids => self.resolve_held_ids(caller, names, ids).await?,
+            };
+            for (collection, name) in collections.iter_mut().zip(names) {
+                if let Some(version) = request.history_versions.get(name) {
+                    *collection = collection.with_history_version(Some(*version));
+                }
+            }
+            let lease = self.get_lease().await?;
+            let (timestamp, hold) =
+                lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
+            Ok((collections, lease, timestamp, hold))
+        })
+        .await?;
+        let versions = names.iter().zip(&collections);
+        let versions =
+            versions.filter_map(|(name, it)| Some((name.clone(), it.history_version()?)));
         Ok(api::AcquireHoldResponse {
             hold: self.holds.insert_handle(
                 caller,
@@ -37,8 +50,46 @@ impl Session {
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
             collection_ids: collections.iter().map(|collection| collection.id().0).collect(),
-            history_versions: list_history_versions(&collections),
+            history_versions: versions.collect(),
         })
+    }
+
+    /// Returns the live collection of each of `ids`, which had the corresponding one of `names` when it
+    /// was first held.
+    async fn resolve_held_ids(
+        &self,
+        caller: &Caller,
+        names: &[String],
+        ids: &[u32],
+    ) -> Result<Vec<Collection>> {
+        caller.authorize_collections(names)?;
+        if ids.len() != names.len() {
+            return Err(Error::invalid(format!(
+                "collection_ids must have one id per collection: id_count={}, collection_count={}",
+                ids.len(),
+                names.len()
+            )));
+        }
+        let build_error = |name: &String| {
+            Error::new(ErrorKind::NotFound, format!("the held collection {name} was dropped"))
+        };
+        let ids = Vec::from_iter(ids.iter().map(|id| CollectionId(*id)));
+        let select = |(collection, name): (Option<Collection>, &String)| {
+            // A rename keeps the tenant, and neither gives nor takes a reserved name.
+            let may_have_had_name = |it: &Collection| {
+                it.name() == name
+                    || it.get_name_version() > 0
+                        && it.name().split('/').next() == name.split('/').next()
+            };
+            collection.filter(may_have_had_name).ok_or_else(|| build_error(name))
+        };
+        let found = self.client.find_collections(&ids).await?;
+        let collections = found.into_iter().zip(names).map(select).collect::<Result<Vec<_>>>()?;
+        let descriptions = self.client.describe_collections(&collections).await?;
+        match descriptions.iter().position(|description| description.is_dropped) {
+            Some(index) => Err(build_error(&names[index])),
+            None => Ok(collections),
+        }
     }
 
     /// Succeeds only while the held timestamp is readable in every collection. The timeout restarts
@@ -95,23 +146,5 @@ impl Session {
     ) -> Result<api::ReleaseHoldResponse> {
         drop(self.holds.remove_handle(caller, request.hold));
         Ok(api::ReleaseHoldResponse {})
-    }
-}
-
-/// Fails unless `expected_ids` is empty or has the id of each of `collections`.
-fn check_collection_ids(collections: &[Collection], expected_ids: &[u32]) -> Result<()> {
-    if !expected_ids.is_empty() && expected_ids.len() != collections.len() {
-        return Err(Error::invalid(format!(
-            "collection_ids must have one id per collection: id_count={}, collection_count={}",
-            expected_ids.len(),
-            collections.len()
-        )));
-    }
-    match collections.iter().zip(expected_ids).find(|(collection, id)| collection.id().0 != **id) {
-        None => Ok(()),
-        Some((collection, id)) => {
-            let message = format!("{collection} was dropped and created again: expected_id={id}");
-            Err(Error::new(ErrorKind::NotFound, message))
-        }
     }
 }

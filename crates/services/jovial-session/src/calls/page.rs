@@ -30,7 +30,15 @@ impl Page {
         let (batches, rows) = self.split(|api::Update { collection, key, value, diff, .. }| {
             api::Row { collection, key, value, count: diff }
         });
-        api::ReadResponse { timestamp, rows, reservation, batches, updates_after, history_versions }
+        api::ReadResponse {
+            timestamp,
+            rows,
+            reservation,
+            batches,
+            updates_after,
+            history_versions,
+            history_version: None,
+        }
     }
 
     pub fn into_listen_response(

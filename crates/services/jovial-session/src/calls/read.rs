@@ -61,15 +61,21 @@ impl Session {
             self.start_read(caller, &request, collections, time).await
         })
         .await;
-        // A drop frees the name, and a successor refuses the times before its creation.
-        if let Some(kind @ (ErrorKind::NotFound | ErrorKind::Compacted)) =
+        // A drop frees the name. A successor refuses the times before it had the name, the history
+        // version of its predecessor, and the times at which that was far ahead.
+        if let Some(kind @ (ErrorKind::NotFound | ErrorKind::Compacted | ErrorKind::Invalid)) =
             result.as_ref().err().map(|error| error.kind)
             && let ReadTime::At(timestamp) = time
             && !request.reserve
         {
             let _permit =
                 self.read_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)?;
-            if (kind == ErrorKind::NotFound || !self.check_created_by(&names, timestamp).await)
+            let may_be_dropped = match kind {
+                _ if !versions.is_empty() => true,
+                ErrorKind::Compacted => !self.check_created_by(&names, timestamp).await,
+                _ => kind == ErrorKind::NotFound,
+            };
+            if may_be_dropped
                 && let Some(collections) =
                     Box::pin(self.client.resolve_dropped_collections(&names, timestamp, &versions))
                         .await?
@@ -138,6 +144,7 @@ impl Session {
             reservation.map_or(Ok(0), |handle| self.reservations.insert_handle(caller, handle))?;
         let timestamp = scan.timestamp();
         let history_versions = list_history_versions(scan.versioned_collections());
+        let history_version = scan.history_version();
 
         let mut builder = PageBuilder::new(targets, request.as_batches);
 
@@ -159,7 +166,8 @@ impl Session {
         if page.byte_count > SMALL_RESPONSE_BYTES {
             self.connection_backlog.check_capacity(caller)?;
         }
-        let first = futures::stream::iter([Ok(to_response(page, history_versions))]);
+        let first = api::ReadResponse { history_version, ..to_response(page, history_versions) };
+        let first = futures::stream::iter([Ok(first)]);
         let Some(excess_bytes) = excess_bytes else { return Ok(first.boxed()) };
         let page_permit =
             self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes + excess_bytes)?;

@@ -23,7 +23,7 @@ pub struct TransactionBuilder<'a> {
     /// Whether the call can start again after it has used a stale name.
     is_repeatable: bool,
     pub transaction: Transaction,
-    /// What each name means in all parts.
+    /// What each name means in all parts, and in all transactions of a stream.
     collections: HashMap<String, Collection>,
     totals: Totals,
     /// The memory of the collections, the conditions and the rows that stay until the commit.
@@ -33,6 +33,8 @@ pub struct TransactionBuilder<'a> {
 #[derive(Default)]
 struct Totals {
     has_changes: bool,
+    /// The names that no earlier transaction had. The library counts all collections of a transaction.
+    new_name_count: usize,
     written: BTreeSet<CollectionId>,
     /// After a change by key, the library may keep rows in memory instead of staging them.
     has_keyed_change: bool,
@@ -103,9 +105,6 @@ impl<'a> TransactionBuilder<'a> {
 
     /// Returns the transaction, and begins another in which the names mean the same.
     pub fn take_transaction(&mut self, lease: &Lease) -> Transaction {
-        if self.collections.len() > MAX_TRANSACTION_COLLECTIONS / 2 {
-            self.collections.clear();
-        }
         self.permit.reduce_to(self.collections.len() * TARGET_OVERHEAD_BYTES);
         self.totals = Totals::default();
         std::mem::replace(&mut self.transaction, lease.begin_transaction())
@@ -176,7 +175,7 @@ impl<'a> TransactionBuilder<'a> {
         names.retain(|name| !self.collections.contains_key(*name));
         names.sort_unstable();
         names.dedup();
-        let collection_count = self.collections.len() + names.len();
+        let collection_count = self.totals.new_name_count + names.len();
         check_limit("collection_count", collection_count, MAX_TRANSACTION_COLLECTIONS)?;
         Ok(names)
     }
@@ -192,6 +191,7 @@ impl<'a> TransactionBuilder<'a> {
         if has_source || !self.is_repeatable {
             collections = session.client.resolve_current_collections(&names).await?;
         }
+        self.totals.new_name_count += names.len();
         self.collections.extend(names.into_iter().cloned().zip(collections));
         Ok(())
     }

@@ -263,15 +263,32 @@ fn encode_pages(
 ) -> impl Stream<Item = Result<Vec<u8>>> {
     let mut separator = "";
     let parts = pages.enumerate().map(move |(index, page)| {
-        let api::ReadResponse { timestamp, rows, reservation, batches, .. } = page?;
-        let mut part = match (index, reservation) {
-            (0, 0) => format!(r#"{{"timestamp":{timestamp},"{field}":["#).into_bytes(),
-            (0, _) => {
-                format!(r#"{{"timestamp":{timestamp},"reservation":{reservation},"{field}":["#)
-                    .into()
-            }
-            _ => Vec::new(),
-        };
+        let api::ReadResponse {
+            timestamp,
+            rows,
+            reservation,
+            batches,
+            updates_after: _,
+            history_versions,
+            history_version,
+        } = page?;
+        let mut part = String::new();
+        if index == 0 {
+            let optional_fields = [
+                ("reservation", (reservation != 0).then(|| json!(reservation))),
+                (
+                    "history_versions",
+                    (!history_versions.is_empty()).then(|| json!(history_versions)),
+                ),
+                ("history_version", history_version.map(|version| json!(version))),
+            ];
+            let format_field =
+                |(name, value): (_, Option<_>)| Some(format!(r#""{name}":{},"#, value?));
+            let optional_fields =
+                String::from_iter(optional_fields.into_iter().filter_map(format_field));
+            part = format!(r#"{{"timestamp":{timestamp},{optional_fields}"{field}":["#);
+        }
+        let mut part = part.into_bytes();
         append_elements(&mut part, &mut separator, &rows);
         append_elements(&mut part, &mut separator, &batches);
         Ok(part)
