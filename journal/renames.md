@@ -22,6 +22,19 @@ Each read and write carries a *name version*, which the partition compares for e
 | Write handles | Fenced, except those that a view's replicas share. An append needs no new field | Following the collection, as in the prototype. A writer of `orders` would go on with the table that was swapped out |
 | The names in view definitions | Left as they were, and looked up by id for display and backups | Rewriting the rows, which cannot be atomic with the catalog |
 
+## Invariants
+
+Release 0.6.0 checked names in reads and commits, and patched the other calls one by one. Testers then found a fault in most of those. These rules replace the patches.
+
+| Invariant | Where it is enforced | Rejected |
+|---|---|---|
+| A name has one owner at each timestamp. A collection has its name from `max(created_at, renamed_at + 1)` through its drop or its next `renamed_at` | `find_overlapping_owner` in the catalog's leader: whatever gives a name waits until the previous owner's drop is applied, and a drop waits for a pending rename. It counts the proposals that are not applied | Raising `renamed_at` to the reported time of the drop. That needs a new field, and the time is gone once the catalog has removed the dropped entry |
+| An entry that is read after timestamp `T` was issued has the names of `T`, unless its rename is pending | A partition logs a rename above a fresh floor. A reader that needs the names of `T`, as a backup does, waits for the pending ones | Taking `renamed_at` when the rename ends. The catalog still has a state between taking a timestamp and logging it, so readers would wait all the same |
+| A call by name is checked where it takes effect | A read, a commit and a hold carry name versions to the partition. A drop, a rename and a savepoint carry them to the catalog. The marks of a drop on view definitions name the collection that they depend on, and are removed if the catalog refuses the drop | A description after each hold, which doubles its requests. A "being dropped" state in the catalog, which a crashed caller would leave behind |
+| A picked time is one at which the handle had its name | `Collection::is_before_name`, for freshest reads and holds | Refusing such a call as `compacted`, although a later time will be readable |
+| Nothing orders a name's owners by id | `find_dropped_collections` ranks them by history version and by interval | |
+| A hold belongs to a collection, and no call under one name changes the hold of another | The control API keeps a `ReadHold` for each further name of a collection. In Rust, where handles are equal by id, the hold passes to the newer name. A hold moves between sessions by id | Refusing the second name, which leaves a controller no way to follow a rename without an unheld moment. The minimum of several timestamps in one entry, which the lags and the limits would each have had to repeat |
+
 ## Traps
 
 - A transaction merges its rows by id. After a swap, a session can have the stale `a` and the fresh `b` as handles of one collection, and the partition would have seen only
@@ -32,7 +45,7 @@ Each read and write carries a *name version*, which the partition compares for e
 ## Tests
 
 `order_each_use_of_a_name_among_swaps_moves_and_failovers` has ten clients with their own caches commit, upsert, stream and read by name during 24 swaps across two
-partitions, three moves and three killed leaders. Each result must be that of the collection that had the name at its timestamp. The simulator has no renames.
+partitions, three moves and three killed leaders. Each result must be that of the collection that had the name at its timestamp. The simulator's `names` profile checks the invariants above under all faults.
 
 ## Found by an independent test
 
@@ -43,8 +56,8 @@ partitions, three moves and three killed leaders. Each result must be that of th
 
 ## Open
 
-- Six swaps on three idle nodes of a development build took 62 to 478 ms, and a creation 21 to 37 ms. The times follow the phase of the 500 ms `REPORT_INTERVAL`:
-  `ControlLink::set_report` sends drops and imports at once, but does not count `renamed`. Adding that is untested.
+- In release 0.6.0, six swaps on three idle nodes took 62 to 478 ms, which followed the phase of the 500 ms `REPORT_INTERVAL`. A partition now reports a rename at once.
+- A held table that is swapped out is readable only under its new name. Reading it under the former one would need the catalog to keep former names.
 - The cost for the main job was not measured. Without a rename, it is one byte and one comparison for each read target, and one byte for each part of a commit.
 - On one intermediate commit, `commit_beside_a_slow_node_with_a_timeout_of_300_ms` failed at seed 6, with a wait of at least 5 s. It passed after a rebase, with no fix. The
   simulator renames nothing, so the larger messages may only have changed the schedule. The cause was not found.
