@@ -66,6 +66,7 @@ pub(super) async fn may_open_writer(
     let reports = Reports::from_iter(reports);
     let owner = output.writer.filter(|_| !output.is_writer_shared).map(|(_, lease)| lease);
     let get_priority = |worker: LeaseId| (owner == Some(worker), Reverse(worker));
+    let is_stalled = output.upper <= view.created_at;
     let has_precedence = |peer: &Assignment| {
         let replica = reports.get_replica(&peer.view, peer.worker);
         let is_same_definition = peer.view.revision == view.revision;
@@ -74,6 +75,8 @@ pub(super) async fn may_open_writer(
         let is_taking_over = !is_same_definition && !is_pending && owner == Some(peer.worker);
         match purpose {
             Purpose::RefuseReads => !replica.has_failed() || replica.needs_writer || wins_tie,
+            // A replacement begins below its `created_at` only if the predecessor has an abandoned input.
+            Purpose::Recompute if is_pending && !is_same_definition && is_stalled => false,
             Purpose::Recompute if replica.is_current() => true,
             // The predecessor has other inputs, so it may resume where this definition cannot.
             Purpose::Recompute if is_pending && !is_same_definition && !replica.has_failed() => {
