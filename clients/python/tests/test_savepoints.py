@@ -1,9 +1,11 @@
 """Savepoints through a session."""
 
 import json
+import re
+from unittest.mock import Mock
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import REPOSITORY, Cluster, wait_until
 from test_http import post
 from test_security import secure_cluster, tenant_client
 
@@ -93,3 +95,30 @@ def test_tenant_uses_only_its_own_savepoints(
         ):
             with pytest.raises(jovial.DeniedError):
                 call(name)
+
+
+def test_run_documented_sink_across_swap(client: jovial.Client, table: str) -> None:
+    tenant, other = table.split("/")[0], f"{table}-green"
+    page = (REPOSITORY / "docs/savepoints.md").read_text()
+    (loop,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
+    loop = loop.replace("acme/totals", table).replace("acme/", f"{tenant}/")
+
+    def run_sink(position: tuple[int | None, int | None]) -> tuple[int, int]:
+        """Returns the position after two batches."""
+        database = Mock()
+        database.load_position.return_value = position
+        database.apply.side_effect = [None, None, InterruptedError]
+        with pytest.raises(InterruptedError):
+            exec(loop, {"jovial": jovial, "client": client, "database": database})
+        _, upper, version, _ = database.apply.call_args_list[1].args
+        return int(upper), version
+
+    client.create_collections(other)
+    position = run_sink((None, None))
+    client.swap_collections(table, other)
+    with pytest.raises(jovial.CompactedError):
+        run_sink(position)
+    position = run_sink((None, None))
+    assert client.get_savepoint(f"{tenant}/sink").collections == [table]
+    client.drop_collections(other)
+    run_sink(position)

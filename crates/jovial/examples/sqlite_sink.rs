@@ -6,7 +6,8 @@
 //! ```
 //!
 //! `rows` has exactly the contents at `sink_state.upper - 1`. While `upper` is 0, it has a part of
-//! a snapshot. Every write checks the fencing token in `sink_state`, which fences a replaced process.
+//! a snapshot. SQLite's integers are signed, so the upper of a closed source is -1. Every write checks
+//! the fencing token in `sink_state`, which fences a replaced process.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -94,7 +95,8 @@ fn load_state(connection: &Connection) -> rusqlite::Result<(u64, ResumePoint)> {
         "SELECT fencing_token, upper, history_version FROM sink_state",
         [],
         |row| {
-            let point = ResumePoint { upper: Timestamp(row.get(1)?), history_version: row.get(2)? };
+            let upper = Timestamp(row.get::<_, i64>(1)?.cast_unsigned());
+            let point = ResumePoint { upper, history_version: row.get(2)? };
             Ok((row.get(0)?, point))
         },
     )
@@ -179,7 +181,7 @@ fn write_batch(database: &Connection, names: &[String], batch: &SinkBatch) -> ru
     }
     let ResumePoint { upper, history_version } = batch.resume_point;
     let update = "UPDATE sink_state SET upper = ?, history_version = ?";
-    database.execute(update, params![upper.0, history_version]).map(drop)
+    database.execute(update, params![upper.0.cast_signed(), history_version]).map(drop)
 }
 
 impl Sink for SqliteSink {

@@ -230,8 +230,14 @@ impl Lease {
         collections.iter().for_each(Collection::mark_observed);
         let versioned = list_collections(&targets);
         versioned.iter().try_for_each(|it| it.check_name_since(start_timestamp))?;
-        let history_version = Collection::combine_history_versions(&list_sources(&versioned))
-            .or(options.history_version);
+        // Another cluster may have tables of these names, and the same timestamps.
+        let covered = match list_sources(&versioned) {
+            sources if sources.is_empty() => {
+                Box::pin(client.fetch_versioned_handles(&versioned)).await?
+            }
+            sources => sources,
+        };
+        let history_version = Collection::combine_history_versions(&covered);
         let has_table = collections.iter().any(|it| it.kind() == CollectionKind::Table);
         let stops_at_present = options.stops_at_present || has_table;
         let versions =
@@ -295,7 +301,7 @@ impl Listen {
     }
 
     /// Returns the [`ListenOptions::history_version`] with which to resume from any upper of this
-    /// listen, or `None` if no target is a source, and none was given.
+    /// listen. It is never `None`.
     pub fn history_version(&self) -> Option<u64> {
         self.history_version
     }

@@ -35,7 +35,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct ResumePoint {
     /// The external system has exactly the updates below this.
     pub upper: Timestamp,
-    /// See [`Listen::history_version`].
+    /// See [`Listen::history_version`]. Without it, `upper` may be of any history, so the sink starts
+    /// with a snapshot.
     pub history_version: Option<u64>,
 }
 
@@ -49,7 +50,8 @@ pub trait Sink: Send {
     fn load_resume_point(&mut self) -> impl Future<Output = Result<ResumePoint>> + Send;
 
     /// Stores `fencing_token`, and returns the stored resume point. Fails with `Fenced` if the stored
-    /// token is higher. A token is a time, so it also rises from a cluster to its replacement.
+    /// token is higher. A token is a time, so it also rises from a cluster to its replacement. One
+    /// leader calls this again, with a higher token, after each failure and before each new snapshot.
     fn begin_epoch(
         &mut self,
         fencing_token: u64,
@@ -170,16 +172,23 @@ impl<S: Sink> SinkProcess<'_, S> {
     async fn run(&mut self) -> Result<Infallible> {
         let leadership = self.wait_as_standby().await?;
         tracing::info!(role = self.options.role, epoch = %leadership.epoch(), "the sink was elected");
-        // A successor is elected only after this expiry has been published, so its own is higher.
-        let fencing_token = leadership.get_lease_token()?.expiry.0;
+        let (mut fencing_token, mut needs_snapshot) = (0, false);
         loop {
-            let Err(error) = self.lead(&leadership, fencing_token).await;
-            if !is_transient(&error) {
-                return Err(error);
+            // The parts of all snapshots have the same `previous_point`, so only a new token refuses a
+            // delayed one. A successor is elected only after this expiry has been published, so its own
+            // is higher.
+            fencing_token = leadership.get_lease_token()?.expiry.0.max(fencing_token + 1);
+            match self.lead(&leadership, fencing_token, &mut needs_snapshot).await {
+                Ok(error) if error.kind == ErrorKind::Compacted => {
+                    tracing::warn!(role = self.options.role, %error, "the sink starts over with a snapshot");
+                    needs_snapshot = true;
+                }
+                Ok(error) | Err(error) if is_transient(&error) => {
+                    tracing::warn!(role = self.options.role, %error, "the sink continues from its resume point")
+                }
+                Ok(error) | Err(error) => return Err(error),
             }
-            tracing::warn!(role = self.options.role, %error, "the sink continues from its resume point");
             self.watchdog.reset_during(Backoff::new(MIN_RETRY_DELAY).wait()).await;
-            leadership.get_lease_token()?;
         }
     }
 
@@ -218,41 +227,27 @@ impl<S: Sink> SinkProcess<'_, S> {
         Ok(())
     }
 
-    async fn lead(&mut self, leadership: &Leadership, fencing_token: u64) -> Result<Infallible> {
-        let mut stored_point = self.sink.begin_epoch(fencing_token).await?;
-        self.hold_resume_point(stored_point).await?;
-        let mut needs_snapshot = stored_point.upper == Timestamp::MIN;
-        loop {
-            let error = self
-                .follow_listen(leadership, fencing_token, &mut stored_point, needs_snapshot)
-                .await?;
-            if error.kind != ErrorKind::Compacted {
-                return Err(error);
-            }
-            tracing::warn!(role = self.options.role, %error, "the sink starts over with a snapshot");
-            needs_snapshot = true;
-            self.watchdog.reset_during(Backoff::new(MIN_RETRY_DELAY).wait()).await;
-        }
-    }
-
-    /// Returns the error that ended the listen, or fails with that of the sink.
-    async fn follow_listen(
+    /// Returns the error that ended the listen, or fails with that of the sink. It clears
+    /// `needs_snapshot` once the sink has begun one.
+    async fn lead(
         &mut self,
         leadership: &Leadership,
         fencing_token: u64,
-        stored_point: &mut ResumePoint,
-        needs_snapshot: bool,
+        needs_snapshot: &mut bool,
     ) -> Result<Error> {
         let watchdog = self.watchdog.clone();
-        let start_point = (!needs_snapshot).then_some(*stored_point);
+        let mut stored_point = self.sink.begin_epoch(fencing_token).await?;
+        *needs_snapshot |=
+            stored_point.upper == Timestamp::MIN || stored_point.history_version.is_none();
+        let start_point = (!*needs_snapshot).then_some(stored_point);
         // The hold may be at a position of a replaced history, above the snapshot.
-        self.hold.take_if(|_| needs_snapshot);
+        self.hold_resume_point(start_point.unwrap_or_default()).await?;
         let listen = start_listen(leadership, &self.options.targets, start_point);
         let mut listen = match watchdog.reset_during(listen).await {
             Ok(listen) => listen,
             Err(error) => return Ok(error),
         };
-        let (mut replaces_contents, mut joiner) = (needs_snapshot, WholeTimestamps::default());
+        let mut joiner = WholeTimestamps::default();
         loop {
             let batch = match watchdog.reset_during(listen.next_batch()).await {
                 // A snapshot may be larger than memory.
@@ -267,13 +262,13 @@ impl<S: Sink> SinkProcess<'_, S> {
             };
             let batch = SinkBatch {
                 fencing_token,
-                replaces_contents: std::mem::take(&mut replaces_contents),
+                replaces_contents: *needs_snapshot,
                 updates: batch.updates,
-                previous_point: *stored_point,
+                previous_point: stored_point,
                 resume_point,
             };
             self.sink.apply_batch(batch).await?;
-            *stored_point = resume_point;
+            (stored_point, *needs_snapshot) = (resume_point, false);
             self.hold_resume_point(resume_point).await?;
         }
     }

@@ -1,5 +1,6 @@
 //! Runs sinks on SQLite, with faults between the library and the database.
 
+mod random;
 #[allow(dead_code, reason = "its `main` is not called")]
 #[path = "../../examples/sqlite_sink.rs"]
 mod sqlite_sink;
@@ -27,11 +28,12 @@ fn load_database(path: &Path) -> (u64, Timestamp, Vec<(String, i64)>) {
     let mut connection = rusqlite::Connection::open(path).unwrap();
     let database = connection.transaction().unwrap();
     let select = "SELECT fencing_token, upper FROM sink_state";
-    let (fencing_token, upper) = database.query_row(select, [], |row| row.try_into()).unwrap();
+    let (fencing_token, upper): (u64, i64) =
+        database.query_row(select, [], |row| row.try_into()).unwrap();
     let mut select =
         database.prepare("SELECT CAST(key AS TEXT), count FROM rows ORDER BY key").unwrap();
     let rows = select.query_map([], |row| row.try_into()).unwrap();
-    (fencing_token, Timestamp(upper), rows.map(Result::unwrap).collect())
+    (fencing_token, Timestamp(upper.cast_unsigned()), rows.map(Result::unwrap).collect())
 }
 
 /// Waits until the database is complete through `timestamp`, and checks that it has each of `keys` once.
@@ -189,4 +191,39 @@ async fn replace_database_when_another_cluster_has_the_offsets_of_its_source() {
         assert_eq!(faults.snapshot_count.load(Ordering::SeqCst), 0);
         task.abort();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn replace_database_when_another_cluster_has_the_timestamps_of_its_table() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = &directory.path().join("sink.db");
+    let (old, new) = tokio::join!(Fixture::start(), Fixture::start());
+    let (old_table, new_table) = (old.create_table(TABLE).await, new.create_table(TABLE).await);
+    let timestamp = commit_key(&new.lease, &[&new_table], "new").await.unwrap();
+    let timestamp = commit_key(&old.lease, &[&old_table], "old").await.unwrap().max(timestamp);
+    let (_, task) = start_sink(&old, &old_table, database).await;
+    assert_database(database, timestamp, &["old"]).await;
+    task.abort();
+    assert!(task.await.unwrap_err().is_cancelled());
+
+    let (fencing_token, upper, _) = load_database(database);
+    let has_passed = async || new.client.get_timestamp().await.unwrap().0 > fencing_token;
+    wait_until("the new cluster's timeline", has_passed).await;
+    let _sink = start_sink(&new, &new_table, database).await;
+    assert_database(database, upper, &["new"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn store_the_append_that_closes_a_source() {
+    let (fixture, directory) = (Fixture::start().await, tempfile::tempdir().unwrap());
+    let database = &directory.path().join("sink.db");
+    let source = fixture.create(CollectionSpec::source(TABLE).with_retention(TIMEOUT)).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    writer.begin_append().compare_and_append(Timestamp::MIN, Timestamp(5)).await.unwrap();
+    let _sink = start_sink(&fixture, &source, database).await;
+    assert_database(database, Timestamp(4), &[""; 0]).await;
+    let mut batch = writer.begin_append();
+    batch.write(Timestamp(5), b"last", b"", 1);
+    batch.compare_and_append(Timestamp(5), Timestamp::MAX).await.unwrap();
+    assert_database(database, Timestamp::MAX.previous(), &["last"]).await;
 }
