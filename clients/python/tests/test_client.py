@@ -367,7 +367,8 @@ def test_carry_history_versions_in_positions(client: jovial.Client, table: str) 
 
 
 def test_resume_listen_only_with_current_history_version(client: jovial.Client, table: str) -> None:
-    assert next(client.listen(table)).history_version is None
+    table_version = client.describe_collection(table).history_version
+    assert next(client.listen(table)).history_version == table_version
     view = f"{table}-view"
     client.create_view(view, cluster="c1", op="union", inputs=[table])
     batch = next(client.listen(view))

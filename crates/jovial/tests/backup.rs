@@ -40,6 +40,11 @@ impl Files {
     }
 }
 
+/// Commits the first row of [`Files::write_rows`], since progress counts only beside some of its rows.
+fn commit_first_row(cluster: &TestCluster, table: &str) {
+    cluster.commit_row(table, &format!("{:08}", 0), &format!("{:0200}", 0));
+}
+
 async fn open_lease(addresses: &[String]) -> Lease {
     let client = Client::connect(ClientConfig::new(addresses)).await.unwrap().with_timeout(TIMEOUT);
     client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap()
@@ -667,11 +672,12 @@ fn continue_an_import_of_an_earlier_release() {
     cluster.run(&["collection", "create", "acme/orders", "acme/_imports"]);
     let table_id = &cluster.run(&["collection", "show", "acme/orders"])[0]["id"];
     cluster.commit_row("acme/_imports", &format!("{table_id}/{file_hash}/"), "3");
+    commit_first_row(&cluster, "acme/orders");
     for expected_count in [3, 4] {
         let summary = cluster.run(&["import", "acme/orders", &rows]);
         assert_eq!(summary[0]["skipped_row_count"], expected_count);
     }
-    assert_eq!(count_rows(&cluster, "acme/orders"), 1);
+    assert_eq!(count_rows(&cluster, "acme/orders"), 2);
 }
 
 #[test]
@@ -1044,6 +1050,11 @@ fn restore_a_table_beside_unchanged_keys_and_keep_the_quota() {
         assert_eq!(cluster.run(&["tenant", "list"])[0]["quota"]["storage_bytes"], expected);
     }
     cluster.commit_row("acme/_idempotency", "other", record);
+    cluster.run(&restore);
+    assert_eq!(cluster.read_keys("acme/_idempotency"), ["key", "other"]);
+    // Another table of keys may lack the saved ones.
+    cluster.run(&["collection", "drop", "acme/_idempotency"]);
+    cluster.run(&["collection", "create", "acme/_idempotency"]);
     cluster.run_with_input(&restore, "").expect_error("already_exists");
 }
 
@@ -1253,6 +1264,7 @@ fn keep_the_later_import_progress_of_a_skipped_table() {
     old.run(&["collection", "create", "acme/orders"]);
     let table_id = &old.run(&["collection", "show", "acme/orders"])[0]["id"];
     old.commit_row("acme/_imports", &format!("{table_id}@{key_suffix}"), "1");
+    commit_first_row(&old, "acme/orders");
     // The view lacks its input, so the restore stays unfinished, and a repeat skips a changed table.
     create_view(&old, "acme/all", "sales/orders");
     old.run(&["backup", &backup]);
@@ -1462,6 +1474,7 @@ fn restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table(
     for key in &keys {
         cluster.commit_row("acme/_imports", key, "3");
     }
+    commit_first_row(&cluster, "acme/orders");
     for backup in ["first", "second"].map(|name| files.get_path(name)) {
         cluster.run(&["backup", &backup]);
         cluster = TestCluster::start(1);
@@ -1488,6 +1501,7 @@ fn restore_legacy_progress_into_tenants_that_have_other_imports() {
         cluster.run(&["collection", "create", table, progress]);
         let table_id = &cluster.run(&["collection", "show", table])[0]["id"];
         cluster.commit_row(progress, &format!("{table_id}/{file_hash}/"), "3");
+        commit_first_row(&cluster, table);
     }
     // The progress of a dropped table.
     cluster.commit_row("acme/_imports", &format!("999/{file_hash}/"), "4");

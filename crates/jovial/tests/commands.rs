@@ -107,7 +107,6 @@ fn stop_commit_at_first_bad_line() {
             json!({"writes": [valid, {"table": "a/missing", "key": "", "value": ""}]}).to_string(),
             "not_found",
         ),
-        (json!({"writes": []}).to_string(), "invalid"),
     ] {
         let input = format!(
             "{}\n{bad_line}\n{}\n",
@@ -283,7 +282,8 @@ fn stream_updates_and_frontiers() {
         "--until",
         &second.to_string(),
     ]);
-    assert_eq!(replay, [expected, json!({"upper": second + 1})]);
+    let version = &cluster.run(&["collection", "show", "a/t"])[0]["history_version"];
+    assert_eq!(replay, [expected, json!({"upper": second + 1, "history_version": version})]);
 }
 
 #[test]

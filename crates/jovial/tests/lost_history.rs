@@ -2,21 +2,25 @@
 
 mod common;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, create_command, run_command, wait_until};
 use jovial_api as api;
 use jovial_client::{
-    Client, Collection, CollectionSpec, ErrorKind, LeaseOptions, ListenOptions, ListenStart,
-    OwnerKind, ReadTarget, ReadTime, Result, Timestamp,
+    Client, Collection, CollectionSpec, ErrorKind, GroupId, LeaseOptions, ListenOptions,
+    ListenStart, OwnerKind, ReadTarget, ReadTime, Result, Timestamp,
 };
 use jovial_services::{OperatorWorkload, ViewSpec, create_views};
 use jovial_services_bench::{Fleet, SessionStub};
 
 async fn start_fleet() -> Fleet {
-    let mut fleet = Fleet::start(Path::new(common::EXECUTABLE), 3).await.unwrap();
+    start_fleet_with_nodes(3).await
+}
+
+async fn start_fleet_with_nodes(node_count: usize) -> Fleet {
+    let mut fleet = Fleet::start(Path::new(common::EXECUTABLE), node_count).await.unwrap();
     fleet.client = fleet.client.with_timeout(TIMEOUT);
     fleet.lease = fleet.lease.with_timeout(TIMEOUT);
     fleet
@@ -326,5 +330,106 @@ async fn refuse_keys_and_imports_whose_rows_a_recovery_may_have_lost_alone() {
         let status = session.get_outcome(query("apart")).await.unwrap_err();
         assert!(status.message().contains("has committed, but"), "{status}");
         assert!(session.get_outcome(query("later")).await.unwrap().into_inner().is_committed);
+    }
+
+    let backup = format!("{backup}-renamed");
+    run_jovial(&fleet, &["backup", &backup]).expect_success();
+    run_jovial(&fleet, &["restore", &backup, "--tenant", "t", "--as", "last"]).expect_success();
+    let query =
+        |key: &str| api::GetOutcomeRequest { idempotency_key: key.into(), ..Default::default() };
+    let status = session.get_outcome(query("last/apart")).await.unwrap_err();
+    assert!(status.message().contains("has committed, but"), "{status}");
+    assert!(session.get_outcome(query("last/later")).await.unwrap().into_inner().is_committed);
+}
+
+/// Returns the indexes of the nodes that have a replica of each group.
+fn list_replica_nodes(fleet: &Fleet) -> BTreeMap<GroupId, BTreeSet<usize>> {
+    let mut nodes = BTreeMap::<_, BTreeSet<_>>::new();
+    for index in 0..fleet.cluster.nodes.len() {
+        for replica in fleet.cluster.get_node_status(index).unwrap().replicas {
+            nodes.entry(replica.group).or_default().insert(index);
+        }
+    }
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_unknown_keys_and_imports_whose_rows_a_recovery_may_have_kept_alone() {
+    let mut fleet = start_fleet_with_nodes(6).await;
+    run_jovial(&fleet, &["config", "set", "balancer", "off"]).expect_success();
+    run_jovial(&fleet, &["collection", "create", "t/input", "t/beside"]).expect_success();
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let file = fleet.cluster.directory().join("rows").display().to_string();
+    std::fs::write(&file, r#"{"key": "imported", "value": ""}"#).unwrap();
+    let import = |fleet: &Fleet, label: &str| {
+        run_jovial(fleet, &["import", "t/input", &file, "--label", label])
+    };
+    commit_key(&mut session, "earlier").await;
+    import(&fleet, "earlier").expect_success();
+    let nodes = list_replica_nodes(&fleet);
+    let mut partitions = nodes.iter().filter(|(group, _)| **group >= GroupId::FIRST_PARTITION);
+    let (intact, intact_nodes) = partitions.next().unwrap();
+    let (lost, lost_nodes) = partitions.find(|(_, it)| it.is_disjoint(intact_nodes)).unwrap();
+    for (names, partition) in
+        [(&["t/input"][..], intact), (&["t/_idempotency", "t/_imports", "t/beside"], lost)]
+    {
+        let partition = partition.0.to_string();
+        run_jovial(&fleet, &[&["collection", "move", "--to", &partition], names].concat())
+            .expect_success();
+    }
+    let lost_nodes = Vec::from_iter(lost_nodes.iter().copied());
+    let deadline = Instant::now() + TIMEOUT;
+    let list_entries = async || fleet.client.list_catalog_entries(None).await.unwrap();
+    while list_entries().await.iter().any(|it| it.moving_to.or(it.former_owner).is_some()) {
+        assert!(Instant::now() < deadline, "the origins keep their copies");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    fleet.cluster.nodes[lost_nodes[0]].kill();
+    let kept_at = commit_key(&mut session, "orphan").await.timestamp;
+    import(&fleet, "orphan").expect_success();
+    // A read shows that the intact partition has logged its decisions.
+    run_jovial(&fleet, &["read", "t/input"]).expect_success();
+    for index in &lost_nodes[1..] {
+        let node = &mut fleet.cluster.nodes[*index];
+        node.kill();
+        std::fs::remove_dir_all(node.spec.data_dir.as_ref().unwrap()).unwrap();
+    }
+    lost_nodes.iter().for_each(|index| fleet.cluster.nodes[*index].restart().unwrap());
+    wait_until("the nodes to start", || {
+        (0..6).all(|index| fleet.cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
+    });
+    run_jovial(&fleet, &["recover", "quorum", "--accept-risk", "--trust-clocks"]).expect_success();
+    run_jovial(&fleet, &["recover", "accept", "--all", "--accept-risk"]).expect_success();
+
+    let commit = async |table: &str, key: &str, key_created_at| {
+        let writes = vec![api::Write { table: table.into(), ..Default::default() }];
+        let idempotency_key = key.into();
+        let request =
+            api::CommitRequest { writes, idempotency_key, key_created_at, ..<_>::default() };
+        session.clone().commit(request).await.map_err(|status| status.message().to_owned())
+    };
+    // The session opens a new lease.
+    let deadline = Instant::now() + TIMEOUT;
+    while let Err(message) = commit("t/beside", "t/beside", 0).await {
+        assert!(Instant::now() < deadline, "{message}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let backup = fleet.cluster.directory().join("backup").display().to_string();
+    run_jovial(&fleet, &["backup", &backup]).expect_success();
+    run_jovial(&fleet, &["restore", &backup, "--tenant", "t", "--as", "copy"]).expect_success();
+    for tenant in ["t", "copy"] {
+        let [table, key, new_key] = ["input", "orphan", "new"].map(|it| format!("{tenant}/{it}"));
+        commit(&table, &new_key, fleet.client.get_timestamp().await.unwrap().0).await.unwrap();
+        for key_created_at in [0, kept_at - 1] {
+            let message = commit(&table, &key, key_created_at).await.unwrap_err();
+            assert!(message.contains("may have lost the idempotency_key"), "{message}");
+        }
+        let query = api::GetOutcomeRequest { idempotency_key: key, attempt_id: None };
+        let status = session.clone().get_outcome(query).await.unwrap_err();
+        assert!(status.message().contains("may have lost the idempotency_key"), "{status}");
+        let import = |label: &str| run_jovial(&fleet, &["import", &table, &file, "--label", label]);
+        let message = import("orphan").expect_error("compacted");
+        import(message.rsplit(' ').next().unwrap()).expect_success();
     }
 }

@@ -232,3 +232,60 @@ fn resume_after_a_forced_recovery_only_if_the_loss_is_accepted() {
     restore_backup(&backups[1]);
     assert_eq!(commit(&cluster, 4, &[]).expect_success().len(), 1);
 }
+
+#[test]
+fn refuse_table_that_has_taken_the_name_of_a_written_one() {
+    let cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    let commit = |count: usize, options: &[&str]| {
+        let arguments = [&["commit", "--stream", "a/stream"], options].concat();
+        cluster.run_with_input(&arguments, join_lines((0..count).map(build_line)))
+    };
+    cluster.run(&["collection", "create", "a/t"]);
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["restore", &backup, "--collection", "a/t", "--as", "a/before"]);
+    commit(2, &[]).expect_success();
+    let (swap, drop) = (["collection", "swap", "a/t", "a/before"], ["collection", "drop", "a/t"]);
+    let replacements: [&[&[&str]]; 4] = [
+        &[&swap],
+        &[&swap],
+        &[&drop, &["collection", "create", "a/t"]],
+        &[&drop, &["restore", &backup, "--collection", "a/t"]],
+    ];
+    for (count, commands) in (2..).zip(replacements) {
+        commands.iter().for_each(|command| _ = cluster.run(command));
+        // The first run only skips lines, and the second only writes.
+        commit(count, &[]).expect_error("fenced");
+        commit(1, &["--input-position", &count.to_string()]).expect_error("fenced");
+        assert_eq!(commit(count + 1, &["--accept-loss"]).expect_success().len(), 1);
+        assert!(commit(count + 1, &[]).expect_success().is_empty());
+    }
+}
+
+#[test]
+fn keep_position_from_other_writes_and_other_inputs() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let commit = |numbers: [usize; 3]| {
+        cluster.run_with_input(
+            &["commit", "--stream", "a/stream"],
+            join_lines(numbers.map(build_line)),
+        )
+    };
+    commit([1, 2, 9]).expect_success();
+    cluster.run_with_input(&["collection", "truncate", "a/stream"], "").expect_error("invalid");
+    assert!(commit([1, 3, 9]).expect_error("conflict").contains("an earlier line"));
+    assert!(commit([1, 2, 9]).expect_success().is_empty());
+}
+
+#[test]
+fn give_each_empty_line_its_own_timestamp() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let empty = || json!({"writes": []});
+    let lines = [empty(), build_line(1), empty(), empty(), build_line(2)];
+    let outcomes = cluster.run_with_input(&["commit"], join_lines(lines)).expect_success();
+    let timestamps = Vec::from_iter(outcomes.iter().map_while(|it| it["timestamp"].as_u64()));
+    assert!(timestamps.len() == 5 && timestamps.is_sorted_by(|left, right| left < right));
+    assert_eq!(cluster.read_keys("a/t"), [1, 2].map(format_key));
+}

@@ -102,33 +102,56 @@ async fn restore_the_maximum_gap_count_while_a_hold_delays_compaction() {
     assert_eq!(descriptions[0].gaps, descriptions[1].gaps);
 }
 
-#[test]
-fn refuse_to_replace_all_tables_of_a_tenant_beside_the_key_of_a_later_commit() {
-    let cluster = TestCluster::start(1);
-    let backup = cluster.directory().join("backup").display().to_string();
-    let restore_orders = || {
-        cluster.run_with_input(&["collection", "drop", "acme/orders"], "");
-        cluster.run_with_input(&["restore", &backup], "")
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_later_keys_of_a_restored_tenant() {
+    let mut cluster = TestCluster::start(1);
+    let [early, late] =
+        ["early", "late"].map(|it| cluster.directory().join(it).display().to_string());
+    cluster.run(&["collection", "create", "acme/orders", "billing/ledger"]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let session = connect_session(&address).unwrap();
+    let commit = async |key: &str| {
+        let build_write = |table: &str| api::Write {
+            table: table.into(),
+            key: key.to_owned().into(),
+            ..<_>::default()
+        };
+        let writes = ["acme/orders", "billing/ledger"].map(build_write).into();
+        let idempotency_key = format!("acme/{key}");
+        let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+        let result = session.clone().commit(request).await;
+        result
+            .map(|it| it.into_inner().is_duplicate)
+            .map_err(|it| it.message().contains("has committed, but"))
     };
-    let commit_record = |key, is_committed| {
-        let record = serde_json::json!({"v1": {"is_committed": is_committed}});
-        cluster.commit_row("acme/_idempotency", key, &record.to_string());
-    };
-    cluster.run(&["collection", "create", "acme/orders"]);
-    cluster.run(&["backup", &backup]);
-    cluster.run(&["collection", "create", "acme/_idempotency"]);
-    commit_record("aborted", false);
-    restore_orders().expect_success();
+    for (backup, key) in [(&early, "first"), (&late, "second")] {
+        cluster.run(&["backup", backup]);
+        assert_eq!(commit(key).await, Ok(false));
+    }
+    // The early backup has no table of keys.
+    for (backup, expected) in [(&late, [Ok(true), Err(true)]), (&early, [Err(true); 2])] {
+        cluster.run(&["collection", "drop", "acme/orders"]);
+        cluster.run(&["restore", backup, "--tenant", "acme"]);
+        assert_eq!([commit("first").await, commit("second").await], expected);
+    }
+}
 
-    commit_record("committed", true);
-    let message = restore_orders().expect_error("already_exists");
-    assert!(message.contains("collection drop acme/_idempotency"), "{message}");
-    cluster.run(&["restore", &backup, "--collection", "acme/orders"]);
-    // The keys may protect the commits of a table that stays.
-    cluster.run(&["collection", "create", "acme/items"]);
-    restore_orders().expect_success();
-    cluster.run(&["collection", "drop", "acme/items", "acme/_idempotency"]);
-    restore_orders().expect_success();
+#[test]
+fn refuse_to_skip_imported_rows_of_which_the_table_has_none() {
+    let cluster = TestCluster::start(1);
+    let file = cluster.directory().join("rows").display().to_string();
+    let rows = ["a", "b"].map(|key| format!(r#"{{"key": "{key}", "value": ""}}"#));
+    std::fs::write(&file, rows.join("\n")).unwrap();
+    cluster.run(&["import", "t/a", &file]);
+    let deletion = r#"{"writes": [{"table": "t/a", "op": "delete", "key": "a"}]}"#;
+    cluster.run_with_input(&["commit"], deletion).expect_success();
+    assert_eq!(cluster.run(&["import", "t/a", &file])[0]["skipped_row_count"], 2);
+    cluster.run(&["collection", "truncate", "t/a"]);
+    cluster.run_with_input(&["import", "t/a", &file], "").expect_error("compacted");
+    cluster.run(&["import", "t/a", &file, "--label", "again"]);
+    assert_eq!(cluster.read_keys("t/a"), ["a", "b"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -238,4 +261,68 @@ async fn report_a_key_as_committed_only_while_its_tables_have_its_history() {
         cluster.run(&["restore", &late, "--tenant", "other"]);
         assert_eq!(commit_all().await, [Err(true), Ok(true), Err(true)]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_a_key_as_committed_only_while_its_name_stands_for_the_table_that_it_wrote() {
+    let mut cluster = TestCluster::start(1);
+    let [early, late] =
+        ["early", "late"].map(|it| cluster.directory().join(it).display().to_string());
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.run(&["backup", &early]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let session = connect_session(&address).unwrap();
+    let commit = async |tenant: &str, key: &str| {
+        let write = api::Write { table: format!("{tenant}/orders"), ..Default::default() };
+        let (writes, idempotency_key) = (vec![write], format!("{tenant}/{key}"));
+        let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+        let result = session.clone().commit(request).await;
+        result
+            .map(|it| it.into_inner().is_duplicate)
+            .map_err(|it| it.message().contains("has committed, but"))
+    };
+    let commit_both =
+        async |tenant| [commit(tenant, "undone").await, commit(tenant, "later").await];
+    let swap = || cluster.run(&["collection", "swap", "acme/orders", "acme/before"]);
+    cluster.run(&["restore", &early, "--collection", "acme/orders", "--as", "acme/before"]);
+    assert_eq!(commit("acme", "undone").await, Ok(false));
+    swap();
+    assert_eq!(commit_both("acme").await, [Err(true), Ok(false)]);
+    cluster.run(&["backup", &late]);
+    cluster.run(&["restore", &late, "--tenant", "acme", "--as", "copy"]);
+    assert_eq!(commit_both("copy").await, [Err(true), Ok(true)]);
+    swap();
+    assert_eq!(commit_both("acme").await, [Ok(true), Err(true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_an_unnamed_key_only_for_other_tenants_tables_from_its_own_restore() {
+    let mut cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    let tables = ["acme/_idempotency", "other/orders"];
+    cluster.run(&["collection", "create", tables[0], tables[1]]);
+    let time = cluster.commit_row("other/orders", "row", "");
+    // As release 0.5.0 wrote it.
+    let record = serde_json::json!({"v1": {
+        "is_committed": true, "read_timestamp": time, "written_at": time, "committed_at": time,
+    }});
+    cluster.commit_row("acme/_idempotency", "key", &record.to_string());
+    cluster.run(&["backup", &backup]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let mut session = connect_session(&address).unwrap();
+    let writes = vec![api::Write { table: tables[1].into(), ..Default::default() }];
+    let request =
+        api::CommitRequest { writes, idempotency_key: "acme/key".into(), ..Default::default() };
+
+    cluster.run(&["collection", "drop", tables[0], tables[1]]);
+    cluster.run(&["restore", &backup]);
+    assert!(session.commit(request.clone()).await.unwrap().into_inner().is_duplicate);
+    cluster.run(&["collection", "drop", tables[1]]);
+    cluster.run(&["restore", &backup, "--collection", tables[1]]);
+    let status = session.commit(request).await.unwrap_err();
+    assert!(status.message().contains("is not from the same restore"), "{status}");
 }

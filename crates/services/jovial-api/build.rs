@@ -69,6 +69,7 @@ const OMITTED_DEFAULT_FIELDS: &[&str] = &[
     "jovial.v1.WriteBatch.op",
     "jovial.v1.Precondition.absent",
     "jovial.v1.CommitRequest.is_continued",
+    "jovial.v1.CommitRequest.key_created_at",
 ];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.

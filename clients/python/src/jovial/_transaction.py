@@ -8,7 +8,7 @@ from types import TracebackType
 from typing import Self
 
 from jovial._connection import Route, Session, assume_no_effect
-from jovial._errors import IndeterminateError, InvalidError, JovialError
+from jovial._errors import CompactedError, IndeterminateError, InvalidError, JovialError
 from jovial._writes import Writes
 from jovial.v1 import session_pb2 as api
 
@@ -75,6 +75,11 @@ class Transaction(Writes):
             raise InvalidError("idempotency_key must be TENANT/KEY or None, not empty")
         self.idempotency_key = idempotency_key
         """`TENANT/KEY`. If none was given, it is generated when the transaction is sent."""
+        self.key_created_at = 0
+        """A timestamp from before the first use of a given key. Set it before the first write.
+
+        For an hour after some forced recoveries, an unknown key without it is `CompactedError`.
+        """
         self.is_duplicate = False
         """Whether another transaction had committed with the key, so this one wrote nothing."""
         self.is_timestamp_inexact = False
@@ -172,14 +177,25 @@ class Transaction(Writes):
                 self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
             if self.idempotency_key is not None:
                 self._part.idempotency_key = self.idempotency_key
+                self._part.key_created_at = self.key_created_at
             if self._attempt_id is not None:
                 self._part.attempt_id = self._attempt_id
         self._flush_columns()
+
+    def _date_generated_key(self) -> bool:
+        """Sets `key_created_at` of a generated key, which must have had no effect so far."""
+        if self._attempt_id is not None or not self.idempotency_key or self._part.key_created_at:
+            return False
+        _, response = self._route.query(api.CommitRequest(), api.CommitResponse)
+        self._part.key_created_at = response.timestamp
+        return True
 
     def _send_part(self) -> None:
         try:
             self._complete_part()
             if self._stream is None:
+                # The parts are not kept, so a refusal cannot be answered as in `_commit_at_once`.
+                self._date_generated_key()
                 self._stream = _CommitStream(
                     self._route.find_live_session(), lambda: self._part_bytes
                 )
@@ -211,6 +227,8 @@ class Transaction(Writes):
         except JovialError as error:
             if may_have_committed:
                 return self._resolve_outcome(error)
+            if isinstance(error, CompactedError) and self._date_generated_key():
+                return self._commit_at_once()
             raise
 
     def _commit_stream(self) -> api.CommitResponse:

@@ -385,6 +385,9 @@ pub struct CollectionDescription {
     /// `None` unless the request had `changes_after`, and the collection has changed above that or has an
     /// off-timeline upper.
     pub change_log: Option<Box<CollectionChangeLog>>,
+    /// The end of the latest lost interval in which the table has a commit that also wrote the lost
+    /// partition. If this is `None`, only `lost_until` bounds that.
+    pub shared_loss_end: Option<Timestamp>,
 }
 
 /// What a collection had before, which is kept while a scoped savepoint holds it.

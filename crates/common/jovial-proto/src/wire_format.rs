@@ -6,6 +6,7 @@ use jovial_types::schema::{FieldRule, FormatHistory};
 pub static WIRE_FORMAT: FormatHistory = FormatHistory::new(
     &[(6, include_str!("../schemas/6.toml")), (7, include_str!("../schemas/7.toml"))],
     &[
+        ("CollectionDescription.shared_loss_end", FieldRule::Discardable),
         ("Mutation.AcquireHolds.name_versions", FieldRule::Discardable),
         ("Mutation.AcquireSkippableHolds.name_versions", FieldRule::Discardable),
     ],

@@ -247,6 +247,16 @@ impl<S: Sink> SinkProcess<'_, S> {
             Ok(listen) => listen,
             Err(error) => return Ok(error),
         };
+        // The last readable time of a failed view precedes its gap, so a snapshot would gain nothing.
+        if *needs_snapshot
+            && listen.history_version() == stored_point.history_version
+            && listen.start_timestamp() < stored_point.upper
+        {
+            drop(listen);
+            watchdog.reset_during(tokio::time::sleep(PROGRESS_INTERVAL)).await;
+            let message = format!("no later time is readable yet: upper={}", stored_point.upper);
+            return Ok(Error::new(ErrorKind::Unavailable, message));
+        }
         let mut joiner = WholeTimestamps::default();
         loop {
             let batch = match watchdog.reset_during(listen.next_batch()).await {

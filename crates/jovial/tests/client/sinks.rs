@@ -52,6 +52,7 @@ struct Faults {
     snapshot_count: AtomicUsize,
     fenced_count: AtomicUsize,
     load_count: AtomicUsize,
+    epoch_count: AtomicUsize,
 }
 
 struct FaultySink(SqliteSink, Arc<Faults>);
@@ -63,6 +64,7 @@ impl Sink for FaultySink {
     }
 
     async fn begin_epoch(&mut self, fencing_token: u64) -> Result<ResumePoint> {
+        self.1.epoch_count.fetch_add(1, Ordering::SeqCst);
         self.0.begin_epoch(fencing_token).await
     }
 
@@ -226,4 +228,29 @@ async fn store_the_append_that_closes_a_source() {
     batch.write(Timestamp(5), b"last", b"", 1);
     batch.compare_and_append(Timestamp(5), Timestamp::MAX).await.unwrap();
     assert_database(database, Timestamp::MAX.previous(), &["last"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn keep_database_until_a_time_after_the_gap_is_readable() {
+    let (fixture, directory) = (Fixture::start().await, tempfile::tempdir().unwrap());
+    let database = &directory.path().join("sink.db");
+    let source = fixture.create(CollectionSpec::source(TABLE).with_retention(TIMEOUT)).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap().mark_derived();
+    let append = async |key: &[u8], lower, readable_from, upper| {
+        let mut batch = writer.begin_append();
+        batch.set_readable_from(Timestamp(readable_from));
+        if readable_from < upper {
+            batch.write(Timestamp(readable_from), key, b"", 1);
+        }
+        batch.compare_and_append(Timestamp(lower), Timestamp(upper)).await.unwrap();
+    };
+    append(b"before", 0, 0, 5).await;
+    let (faults, _task) = start_sink(&fixture, &source, database).await;
+    assert_database(database, Timestamp(4), &["before"]).await;
+
+    append(b"", 5, 9, 9).await;
+    wait_until("the sink's attempts", async || faults.epoch_count.load(Ordering::SeqCst) > 3).await;
+    assert_eq!(faults.snapshot_count.load(Ordering::SeqCst), 1);
+    append(b"later", 9, 9, 12).await;
+    assert_database(database, Timestamp(11), &["before", "later"]).await;
 }

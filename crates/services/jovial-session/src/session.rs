@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::calls::CallerLease;
+use crate::idempotency::OrphanEnds;
 use crate::limits::{
     CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_ORDERED_BYTES,
     MAX_ORDERED_STREAMS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS,
@@ -61,6 +62,7 @@ pub struct Session {
     /// The sources of the streams that `shutdown` has ended. Like `holds`, they keep their holds
     /// until the lease expires, so that their callers can resume through another session.
     pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
+    pub orphan_ends: OrphanEnds,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
     lease: watch::Sender<Option<Lease>>,
@@ -87,6 +89,7 @@ impl Session {
             connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
             listen_pages: Budget::new("max_listen_bytes", MAX_LISTEN_BYTES).into(),
             interrupted_sources: Arc::default(),
+            orphan_ends: OrphanEnds::default(),
             detached_calls: TaskTracker::new(),
             lease: watch::Sender::default(),
         }

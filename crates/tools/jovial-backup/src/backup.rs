@@ -116,10 +116,11 @@ pub(crate) fn complete_records(
     // A tenant's rows say nothing about another tenant's tables.
     let (mut imports, mut kept) = (BTreeMap::new(), Vec::new());
     for (record, reader) in records {
+        let is_progress = reader.is_some();
         let progress = reader.map(ProgressReader::finish).unwrap_or_default();
         let is_only_progress =
             !progress.is_empty() && record.contents.row_count == 0 && record.metadata_version == 0;
-        if let Some(origin) = record.origin.filter(|_| !progress.is_empty()) {
+        if let Some(origin) = record.origin.filter(|_| is_progress) {
             imports.insert(get_tenant(&record), (origin, progress));
         }
         kept.extend((!is_only_progress).then_some(record));
@@ -127,10 +128,8 @@ pub(crate) fn complete_records(
     for record in &mut kept {
         if let Some(origin) = record.origin
             && let Some((progress_origin, progress)) = imports.get(&get_tenant(record))
-            && let Some(progress) = progress.get(&origin.id)
         {
-            record.imports =
-                rebase_progress(progress, origin.get_separate_loss_end(progress_origin));
+            record.imports = rebase_progress(progress.get(&origin.id), &origin, progress_origin);
         }
     }
     let tables =

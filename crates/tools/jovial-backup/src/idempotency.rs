@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease,
-    QueryOptions, ReadTarget, ReadTime, Result, Rows, RowsBuilder, Timestamp,
-    split_collection_name,
+    Client, Collection, CollectionDescription, CollectionId, CollectionKind, CommitClaim, Error,
+    ErrorKind, IdRanges, KeyedCommit, Lease, ORPHAN_MARKER_KEY, QueryOptions, ReadTarget, ReadTime,
+    RestoreEvidence, Result, Row, Rows, RowsBuilder, TableOrigin, Timestamp, WrittenHistory,
+    collect_id_ranges, split_collection_name,
 };
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::archive::{Backup, CollectionRecord};
@@ -20,6 +22,10 @@ const TABLE_NAME: &str = "_idempotency";
 const TIMESTAMP_FIELD: &str = "committed_at";
 /// Set if a restore has replaced a table that the commit may have written.
 const SUPERSEDED_FIELD: &str = "is_superseded";
+/// See [`KeyedCommit::restored_ids`].
+const RESTORED_IDS_FIELD: &str = "restored_ids";
+/// Keeps a record small. A key is refused for the tables of the omitted ranges.
+const MAX_RESTORED_RANGES: usize = 32;
 /// The most keys that one transaction marks.
 const MAX_BATCH_KEYS: usize = 1000;
 
@@ -90,72 +96,35 @@ pub(crate) fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<
     serde_json::to_vec(&record).ok()
 }
 
-/// Returns `rows` of an idempotency table in one form, whether or not they have `committed_at` or
-/// `is_superseded`.
+/// Returns `rows` of an idempotency table in one form, without what a backup or a restore
+/// adds.
 pub(crate) fn remove_annotations(rows: &Rows) -> Rows {
     let remove_annotation = |value| {
         let mut record: Value = serde_json::from_slice(value).ok()?;
         let fields = record.get_mut("v1")?.as_object_mut()?;
-        fields.retain(|name, _| ![TIMESTAMP_FIELD, SUPERSEDED_FIELD].contains(&name.as_str()));
+        let annotations = [TIMESTAMP_FIELD, SUPERSEDED_FIELD, RESTORED_IDS_FIELD];
+        fields.retain(|name, _| !annotations.contains(&name.as_str()));
         record.sort_all_objects();
         serde_json::to_vec(&record).ok()
     };
     let mut plain = RowsBuilder::default();
-    for row in rows.iter() {
+    for row in rows.iter().filter(|row| row.key != ORPHAN_MARKER_KEY) {
         plain.push(row.key, remove_annotation(row.value).as_deref().unwrap_or(row.value), row.diff);
     }
     plain.finish()
 }
 
-/// Fails with `already_exists` if the restore returns all tables of a tenant to `backup`, which has
-/// no idempotency table for it, while the live one has a committed key. The repeat of that commit
-/// would be a duplicate without its rows. `visible` has the store's collections by name.
-pub(crate) async fn check_unsaved_keys(
+/// Returns whether `collection` is the table of keys that `record` was saved from. A restore keeps it
+/// however it has changed, since its later keys may protect tables that are not restored.
+pub(crate) fn is_saved_key_table(
     client: &Client,
     backup: &Backup,
-    visible: &HashMap<String, Collection>,
-) -> Result<()> {
-    let records = &backup.manifest.collections;
-    let saved_names: HashSet<_> = records.iter().map(|record| record.name.as_str()).collect();
-    let mut replaced_tenants = HashSet::new();
-    for record in records {
-        if record.kind == CollectionKind::Table && !visible.contains_key(&record.name) {
-            replaced_tenants.insert(split_collection_name(&record.name)?.0);
-        }
-    }
-    // The restore of one collection has no tenant, and marks the keys instead.
-    replaced_tenants.retain(|tenant| backup.manifest.tenants.contains_key(*tenant));
-    let unsaved = visible.values().filter(|it| !saved_names.contains(it.name()));
-    let (key_tables, others): (Vec<_>, Vec<_>) = unsaved.partition(|it| is_idempotency_table(it));
-    for collection in others {
-        if collection.kind() == CollectionKind::Table && !is_progress_table(collection) {
-            replaced_tenants.remove(split_collection_name(collection.name())?.0);
-        }
-    }
-    for table in key_tables {
-        if replaced_tenants.contains(split_collection_name(table.name())?.0)
-            && has_committed_key(client, table).await?
-        {
-            let name = table.name();
-            let message = format!(
-                "collection {name} has idempotency keys of commits that the backup lacks, so nothing \
-                 was restored. A repeat of such a commit would succeed without its rows. Run `jovial \
-                 collection drop {name}`, and repeat the restore"
-            );
-            return Err(Error::new(ErrorKind::AlreadyExists, message));
-        }
-    }
-    Ok(())
-}
-
-async fn has_committed_key(client: &Client, table: &Collection) -> Result<bool> {
-    let mut scan = client.scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
-    while let Some(chunk) = scan.next_chunk().await? {
-        if chunk.rows.iter().any(|row| decode_fields(row.value)["is_committed"] == true) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    record: &CollectionRecord,
+    collection: &Collection,
+) -> bool {
+    is_idempotency_table(collection)
+        && backup.manifest.cluster_id == Some(client.get_cluster_id())
+        && record.origin.is_some_and(|origin| origin.id == collection.id())
 }
 
 /// Marks the committed keys of every tenant whose rows may be missing once the `restored` collections are
@@ -171,7 +140,11 @@ pub(crate) async fn mark_superseded_keys(
         return Ok(());
     }
     let records = backup.manifest.collections.iter().map(|record| (record.name.as_str(), record));
-    let records = HashMap::from_iter(records);
+    let records = HashMap::<_, _>::from_iter(records);
+    let origins = records.iter().filter_map(|(name, it)| Some((name.to_string(), it.origin?)));
+    let saved_origins = &BTreeMap::from_iter(origins);
+    let mut restored_tables = Vec::from_iter(restored.iter().filter(is_data));
+    restored_tables.sort_unstable();
     // A session may have created a table of keys during the restore.
     let visible = lease.client().list_collections(None).await?;
     let visible_names = &HashSet::from_iter(visible.iter().map(Collection::name));
@@ -186,8 +159,11 @@ pub(crate) async fn mark_superseded_keys(
             tenant,
             has_restored_table,
             saved,
+            saved_through: if is_loaded { Timestamp::MAX } else { backup.manifest.timestamp },
             is_loaded,
             records,
+            saved_origins,
+            restored_tables: &restored_tables,
             restored_names,
             visible_names,
         };
@@ -207,10 +183,14 @@ pub(crate) async fn mark_superseded_keys(
 struct KeyTable<'a> {
     tenant: &'a str,
     has_restored_table: bool,
-    /// Its record, if the backup has the same keys.
+    /// Its record, if the backup has the same keys through `saved_through`.
     saved: Option<&'a CollectionRecord>,
+    saved_through: Timestamp,
     is_loaded: bool,
     records: &'a HashMap<&'a str, &'a CollectionRecord>,
+    saved_origins: &'a BTreeMap<String, TableOrigin>,
+    /// In order of id.
+    restored_tables: &'a [&'a Collection],
     restored_names: &'a HashSet<&'a str>,
     visible_names: &'a HashSet<&'a str>,
 }
@@ -222,77 +202,153 @@ impl KeyTable<'_> {
         backup: &Backup,
         table: &Collection,
     ) -> anyhow::Result<()> {
-        let mut saved_marks = HashSet::new();
-        if let Some(record) = self.saved.filter(|_| !self.is_loaded) {
+        let (mut saved_marks, mut oldest_unnamed) = (HashSet::new(), Timestamp::MAX);
+        if let Some(record) = self.saved {
             let mut reader = backup.read_rows(&record.name, record.get_snapshot());
             while let Some(rows) = reader.read_chunk().await? {
-                let marked =
-                    rows.iter().filter(|row| decode_fields(row.value)[SUPERSEDED_FIELD] == true);
-                saved_marks.extend(marked.map(|row| row.key.to_vec()));
+                for (row, commit) in
+                    rows.iter().filter_map(|it| Some((it, decode_commit(it.value)?)))
+                {
+                    if commit.is_superseded {
+                        saved_marks.insert(row.key.to_vec());
+                    } else if commit.tables.is_none() {
+                        oldest_unnamed = oldest_unnamed.min(commit.get_timestamp());
+                    }
+                }
             }
         }
+        self.write_orphan_marker(lease, table).await?;
+        let restored_ids = self.list_foreign_ids(oldest_unnamed);
+        let update_record = |row: Row<'_>| {
+            let commit = decode_commit(row.value).filter(|it| !it.is_superseded)?;
+            if saved_marks.contains(row.key) || self.is_superseded(&commit) {
+                return set_field(row.value, SUPERSEDED_FIELD, true.into());
+            }
+            let is_outdated =
+                self.get_saved_table(&commit).is_some() && commit.restored_ids != restored_ids;
+            (commit.tables.is_none() && is_outdated).then(|| {
+                set_field(row.value, RESTORED_IDS_FIELD, serde_json::json!(restored_ids))
+            })?
+        };
         let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
         while let Some(chunk) = scan.next_chunk().await? {
-            let unmarked = chunk.rows.iter().filter(|row| {
-                (saved_marks.contains(row.key) || self.is_superseded(&decode_fields(row.value)))
-                    && mark_record(row.value).is_some()
-            });
-            let targets = Vec::from_iter(unmarked.map(|row| ReadTarget::key(table, row.key)));
+            let outdated = chunk.rows.iter().filter(|row| update_record(*row).is_some());
+            let targets = Vec::from_iter(outdated.map(|row| ReadTarget::key(table, row.key)));
             for batch in targets.chunks(MAX_BATCH_KEYS) {
-                retry_overloaded(async || mark_rows(lease, table, batch).await).await?;
+                retry_overloaded(async || update_rows(lease, table, batch, update_record).await)
+                    .await?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether a table may lack the commit of the record with `fields` after the restore.
-    fn is_superseded(&self, fields: &Value) -> bool {
-        let get_time = |field| fields[field].as_u64().map(Timestamp);
-        let timestamp = get_time(TIMESTAMP_FIELD).or(get_time("written_at")).unwrap_or_default();
-        let key_origin = self.saved.and_then(|record| record.origin);
-        let Some(names) = fields["tables"].as_array() else {
-            // A record of release 0.5.0 or earlier stands for all tables of its tenant.
-            let Some(key_origin) = key_origin else {
-                return self.saved.is_none() && self.has_restored_table;
-            };
-            let own =
-                self.records.values().filter(|it| it.name.split('/').next() == Some(self.tenant));
-            return own
-                .filter_map(|it| it.origin)
-                .any(|it| it.get_separate_loss_end(&key_origin) > timestamp);
+    /// Adds [`ORPHAN_MARKER_KEY`] if the backup may have rows whose keys a forced recovery had lost.
+    async fn write_orphan_marker(&self, lease: &Lease, table: &Collection) -> Result<()> {
+        let key_table = self.saved.and_then(|record| record.origin).filter(|_| self.is_loaded);
+        let get_end = |it: &TableOrigin| key_table.map(|key_table| it.get_orphan_end(&key_table));
+        let end = self.saved_origins.values().filter_map(get_end).max().unwrap_or_default();
+        if end == Timestamp::MIN {
+            return Ok(());
+        }
+        let record = serde_json::json!({
+            "v1": {"is_committed": false, "read_timestamp": end, "written_at": end},
+        });
+        let commit_marker = async || {
+            let mut transaction = lease.begin_transaction();
+            transaction.write(table, ORPHAN_MARKER_KEY, record.to_string().as_bytes(), 1);
+            transaction.commit().await
         };
-        names.iter().filter_map(Value::as_str).any(|name| {
-            let is_own = name.starts_with('/');
-            let name = format!("{}{name}", if is_own { self.tenant } else { "" });
-            let is_restored = self.restored_names.contains(name.as_str());
-            let Some(saved) = self.saved else { return is_restored };
-            match self.records.get(name.as_str()).filter(|_| is_own || !saved.is_renamed) {
-                // An own table was dropped before the backup. It may exist again, with another history.
-                None => self.is_loaded && (!is_own || self.visible_names.contains(name.as_str())),
-                Some(_) if !self.is_loaded && !is_restored => false,
-                Some(record) => {
-                    (record.origin.zip(key_origin)).is_some_and(|(origin, key_origin)| {
-                        origin.may_lack_commit(&key_origin, timestamp)
-                    })
-                }
-            }
-        })
+        retry_overloaded(commit_marker).await.map(drop)
+    }
+
+    /// Returns the table's record in the backup, if that has the key of `record`.
+    fn get_saved_table(&self, record: &CommitRecord) -> Option<&CollectionRecord> {
+        self.saved.filter(|_| record.get_timestamp() <= self.saved_through)
+    }
+
+    /// Returns the restored tables of other tenants that have every commit from `timestamp` on.
+    fn list_foreign_ids(&self, timestamp: Timestamp) -> IdRanges {
+        let record_table = self.saved.and_then(|record| record.origin.as_ref());
+        // A key that was restored before its backup is not known to match any.
+        let (written, restores) = (WrittenHistory::Name, RestoreEvidence::NONE);
+        let claim = CommitClaim { timestamp, written, restores, record_table };
+        let matching = self.restored_tables.iter().filter(|table| {
+            let origin = self.saved_origins.get(table.name());
+            table.name().split('/').next() != Some(self.tenant)
+                && origin.is_none_or(|it| it.find_commit_loss(&claim).is_none())
+        });
+        collect_id_ranges(matching.map(|table| table.id()), MAX_RESTORED_RANGES)
+    }
+
+    /// Returns whether a table may lack the commit of `record` after the restore.
+    fn is_superseded(&self, record: &CommitRecord) -> bool {
+        let commit = KeyedCommit {
+            tenant: self.tenant,
+            timestamp: record.get_timestamp(),
+            names: record.tables.as_deref(),
+            ids: &record.table_ids,
+            restored_ids: &record.restored_ids,
+        };
+        let names = commit.list_names();
+        let Some(saved) = self.get_saved_table(record) else {
+            // A record of release 0.5.0 or earlier stands for all tables of its tenant.
+            return (commit.names.is_none() && self.has_restored_table)
+                || names.iter().any(|name| self.restored_names.contains(name.as_str()));
+        };
+        let is_from_other_history = |name: &String| {
+            let is_own = name.split('/').next() == Some(self.tenant);
+            let is_saved =
+                self.records.contains_key(name.as_str()) && (is_own || !saved.is_renamed);
+            // An own table was dropped or renamed before the backup. Its name may be in use again.
+            !is_saved && (!is_own || self.visible_names.contains(name.as_str()))
+        };
+        let has_unsaved_name = names.iter().any(is_from_other_history);
+        // The restored tables have new origins, which do not show the saved ones.
+        let find_loss = |key_table| commit.find_loss(&key_table, self.saved_origins, &[]);
+        (self.is_loaded && has_unsaved_name) || saved.origin.and_then(find_loss).is_some()
     }
 }
 
-/// Returns the fields of the record `value`, or `null` if it is none.
-fn decode_fields(value: &[u8]) -> Value {
-    let mut record = serde_json::from_slice(value).unwrap_or(Value::Null);
-    record.get_mut("v1").map(Value::take).unwrap_or_default()
+/// The fields of a key's record that a restore needs.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct CommitRecord {
+    is_committed: bool,
+    written_at: Timestamp,
+    committed_at: Option<Timestamp>,
+    tables: Option<Vec<String>>,
+    table_ids: Vec<CollectionId>,
+    restored_ids: IdRanges,
+    is_superseded: bool,
+}
+
+impl CommitRecord {
+    fn get_timestamp(&self) -> Timestamp {
+        self.committed_at.unwrap_or(self.written_at)
+    }
+}
+
+/// Returns `None` unless `value` is the record of a commit.
+fn decode_commit(value: &[u8]) -> Option<CommitRecord> {
+    #[derive(Deserialize)]
+    struct Envelope {
+        v1: CommitRecord,
+    }
+    serde_json::from_slice(value).ok().map(|Envelope { v1 }| v1).filter(|it| it.is_committed)
 }
 
 /// Reads `targets` again, because a session may have expired or rewritten their rows.
-async fn mark_rows(lease: &Lease, table: &Collection, targets: &[ReadTarget]) -> Result<()> {
+async fn update_rows(
+    lease: &Lease,
+    table: &Collection,
+    targets: &[ReadTarget],
+    update_record: impl Fn(Row<'_>) -> Option<Vec<u8>> + Sync,
+) -> Result<()> {
     let update = lease.read_then_write(targets, |snapshot, transaction| {
         for row in (0..targets.len()).flat_map(|index| snapshot.rows(index)) {
-            if let Some(marked) = mark_record(row.value) {
+            if let Some(updated) = update_record(row) {
                 transaction.write(table, row.key, row.value, row.diff.wrapping_neg());
-                transaction.write(table, row.key, &marked, row.diff);
+                transaction.write(table, row.key, &updated, row.diff);
             }
         }
         Ok(())
@@ -300,11 +356,8 @@ async fn mark_rows(lease: &Lease, table: &Collection, targets: &[ReadTarget]) ->
     update.await.map(drop)
 }
 
-/// Returns `value` with `is_superseded`, if it is the record of a commit that lacks it.
-fn mark_record(value: &[u8]) -> Option<Vec<u8>> {
-    let mut record: Value = serde_json::from_slice(value).ok()?;
-    let fields = record.get_mut("v1")?.as_object_mut()?;
-    let is_changed = fields.get("is_committed")?.as_bool()?
-        && fields.insert(SUPERSEDED_FIELD.into(), true.into()).is_none();
-    is_changed.then(|| serde_json::to_vec(&record).ok())?
+fn set_field(record: &[u8], name: &str, value: Value) -> Option<Vec<u8>> {
+    let mut record: Value = serde_json::from_slice(record).ok()?;
+    record.get_mut("v1")?.as_object_mut()?.insert(name.into(), value);
+    serde_json::to_vec(&record).ok()
 }

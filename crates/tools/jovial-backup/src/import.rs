@@ -12,8 +12,8 @@ use anyhow::{Result, ensure};
 use jovial_client::limits::MAX_KEY_BYTES;
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange,
-    Lease, ReadTarget, ReadTime, Row, Rows, RowsBuilder, Snapshot, Timestamp, Transaction,
-    split_collection_name,
+    Lease, ReadTarget, ReadTime, Row, Rows, RowsBuilder, Snapshot, TableOrigin, Timestamp,
+    Transaction, split_collection_name,
 };
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -36,6 +36,9 @@ pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
 const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
 /// The most keys of obsolete progress in one transaction.
 const MAX_RETRACTED_KEYS: usize = 256;
+
+/// The most skipped rows that one read looks for.
+const MAX_CHECKED_ROWS: usize = 1024;
 
 /// The result of an import.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -79,11 +82,16 @@ pub async fn import_file(
     };
     let tables = client.ensure_collections(&specs).await?;
     let tag = ProgressTag::new(client, &tables[1]);
-    let read_loss_end = async || {
+    let read_loss_ends = async || {
         let origins = client.read_origins(&tables).await?;
-        anyhow::Ok(origins[0].get_separate_loss_end(&origins[1]))
+        let (table, progress_table) = (&origins[0], &origins[1]);
+        anyhow::Ok((
+            table.get_separate_loss_end(progress_table),
+            table.get_orphan_end(progress_table),
+        ))
     };
-    let (table, progress_table, loss_end) = (&tables[0], &tables[1], read_loss_end().await?);
+    let (table, progress_table, (loss_end, orphan_end)) =
+        (&tables[0], &tables[1], read_loss_ends().await?);
     let import = Import { lease, table, progress_table, tag, file: &file, label, loss_end };
     let commit_batches = async {
         // The new table may replace a dropped one.
@@ -93,6 +101,10 @@ pub async fn import_file(
         let progress = client.read(&import.list_progress_targets(), ReadTime::Latest).await?;
         let (mut timestamp, skipped_row_count) =
             (progress.timestamp(), import.decode_progress(&progress)?);
+        match skipped_row_count {
+            0 => import.check_new_label(orphan_end).await?,
+            _ => import.check_skipped_rows(path, skipped_row_count).await?,
+        }
         let (mut batches, mut first_row, mut end_row) = (read_batches(path), skipped_row_count, 0);
         for expected_hash in &file.batch_hashes {
             if first_row == file.contents.row_count {
@@ -111,7 +123,7 @@ pub async fn import_file(
                 (first_row, has_changed) = (end_row, true);
             }
         }
-        import.check_loss_end(read_loss_end().await?)?;
+        import.check_loss_end(read_loss_ends().await?.0)?;
         anyhow::Ok(Ok(ImportSummary { timestamp, contents: file.contents, skipped_row_count }))
     };
     match commit_batches.await {
@@ -286,19 +298,33 @@ fn append_loss_end(label: &str, loss_end: Timestamp) -> String {
     if loss_end == Timestamp::MIN { label.to_owned() } else { format!("{label}\0{}", loss_end.0) }
 }
 
-/// Returns the `progress` of a table with `loss_end`, as that of its restored copy, which has no loss.
+/// Returns the id of an import of no file. Its row count is the end of the orphans that its table had
+/// in a backup, which the restored table does not show.
+fn get_orphan_marker_id() -> String {
+    format!("{:032}/{:064}/0/orphans", 0, 0)
+}
+
+/// Returns the `progress` of `table`, as that of its restored copy, which has no loss.
 pub(crate) fn rebase_progress(
-    progress: &BTreeMap<String, u64>,
-    loss_end: Timestamp,
+    progress: Option<&BTreeMap<String, u64>>,
+    table: &TableOrigin,
+    progress_table: &TableOrigin,
 ) -> BTreeMap<String, u64> {
+    let (loss_end, marker_id) =
+        (table.get_separate_loss_end(progress_table), get_orphan_marker_id());
     let rebase_id = |import_id: &String| {
         let (plain_id, recorded_end) = split_loss_end(import_id);
         // A legacy key is found only under its exact label.
         let is_legacy = import_id.find('/') == Some(64);
-        let is_valid = is_legacy || recorded_end == loss_end;
+        let is_valid = is_legacy || recorded_end == loss_end || *import_id == marker_id;
         append_loss_end(plain_id, if is_valid { Timestamp::MIN } else { Timestamp::MAX })
     };
-    progress.iter().map(|(import_id, row_count)| (rebase_id(import_id), *row_count)).collect()
+    let rebased = progress.into_iter().flatten().map(|(id, row_count)| (rebase_id(id), *row_count));
+    let mut rebased = BTreeMap::from_iter(rebased);
+    if let Timestamp(orphan_end @ 1..) = table.get_orphan_end(progress_table) {
+        rebased.insert(marker_id, orphan_end);
+    }
+    rebased
 }
 
 /// Returns the saved rows of a progress table that have a legacy key.
@@ -479,6 +505,70 @@ impl Import<'_> {
             self.table
         );
         Err(Error::new(ErrorKind::Compacted, message))
+    }
+
+    /// Fails with `Compacted` if the table may have rows of this import, whose progress a forced recovery
+    /// has lost before `orphan_end`. Only a label that contains `orphan_end` is known to be newer.
+    async fn check_new_label(&self, mut orphan_end: Timestamp) -> jovial_client::Result<()> {
+        let marker_key = self.tag.build_key(self.table.id(), get_orphan_marker_id());
+        let targets = [ReadTarget::key(self.progress_table, marker_key.as_bytes())];
+        for row in self.lease.client().read(&targets, ReadTime::Latest).await?.rows(0) {
+            orphan_end = orphan_end.max(Timestamp(decode_row_count(row.value)?));
+        }
+        if orphan_end == Timestamp::MIN || self.label.contains(&orphan_end.0.to_string()) {
+            return Ok(());
+        }
+        let message = format!(
+            "a forced recovery may have lost the progress of this import and kept its rows in {}. Read \
+             the table, and import the missing rows with a label that contains {}",
+            self.table, orphan_end.0
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
+
+    /// Fails with `Compacted` if the first `row_count` rows of the file at `path` insert some, and the
+    /// table has none of those, as after a truncation. Other writers may have changed single ones.
+    async fn check_skipped_rows(&self, path: &Path, row_count: u64) -> Result<()> {
+        let (mut batches, mut remaining_count, mut has_insertions) =
+            (read_batches(path), row_count as usize, false);
+        while remaining_count > 0
+            && let Some(Ok(rows)) = batches.recv().await
+        {
+            let skipped = Vec::from_iter(rows.iter().take(remaining_count));
+            remaining_count -= skipped.len();
+            for rows in skipped.chunks(MAX_CHECKED_ROWS) {
+                let inserted = rows.iter().filter(|row| row.diff > 0);
+                let inserted = BTreeSet::from_iter(inserted.map(|row| (row.key, row.value)));
+                has_insertions |= !inserted.is_empty();
+                if !inserted.is_empty()
+                    && retry_overloaded(async || self.has_any_row(&inserted).await).await?
+                {
+                    return Ok(());
+                }
+            }
+        }
+        if !has_insertions {
+            return Ok(());
+        }
+        let message = format!(
+            "{} has none of the rows that this import has added, as after a truncation. Import them again \
+             with a new label: imported_row_count={row_count}",
+            self.table
+        );
+        Err(Error::new(ErrorKind::Compacted, message).into())
+    }
+
+    /// Returns whether the table has one of `rows`, each a key and a value.
+    async fn has_any_row(&self, rows: &BTreeSet<(&[u8], &[u8])>) -> jovial_client::Result<bool> {
+        let keys = BTreeSet::from_iter(rows.iter().map(|(key, _)| *key));
+        let targets = Vec::from_iter(keys.into_iter().map(|key| ReadTarget::key(self.table, key)));
+        let mut scan = self.lease.client().scan(&targets, ReadTime::Latest).await?;
+        while let Some(chunk) = scan.next_chunk().await? {
+            if chunk.rows.iter().any(|row| rows.contains(&(row.key, row.value))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the start of the keys of all imports of these rows.

@@ -25,7 +25,7 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::idempotency::{check_unsaved_keys, mark_superseded_keys};
+use crate::idempotency::mark_superseded_keys;
 use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
@@ -177,7 +177,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
-    check_unsaved_keys(client, backup, &restore.visible).await?;
     let deferred_views = restore.find_deferred_views();
     let records = backup.manifest.collections.iter();
     let missing = Vec::from_iter(records.filter(|record| {

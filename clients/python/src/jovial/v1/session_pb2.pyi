@@ -115,7 +115,7 @@ class MetadataVersion(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id", "lease", "token", "is_continued")
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id", "lease", "token", "is_continued", "key_created_at")
     WRITES_FIELD_NUMBER: _ClassVar[int]
     PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
@@ -126,6 +126,7 @@ class CommitRequest(_message.Message):
     LEASE_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     IS_CONTINUED_FIELD_NUMBER: _ClassVar[int]
+    KEY_CREATED_AT_FIELD_NUMBER: _ClassVar[int]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
     metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
@@ -136,7 +137,8 @@ class CommitRequest(_message.Message):
     lease: int
     token: bytes
     is_continued: bool
-    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ..., lease: _Optional[int] = ..., token: _Optional[bytes] = ..., is_continued: _Optional[bool] = ...) -> None: ...
+    key_created_at: int
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ..., lease: _Optional[int] = ..., token: _Optional[bytes] = ..., is_continued: _Optional[bool] = ..., key_created_at: _Optional[int] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ("part", "is_last")

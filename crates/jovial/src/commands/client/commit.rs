@@ -1,6 +1,6 @@
 //! The `commit` and `elect` commands.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::LeaseArguments;
 use super::input::{Change, Piece, Pieces, Requirement, Write, spawn_parser};
-use super::resumption::{Digest, Resumption};
+use super::resumption::Resumption;
 use crate::output::Output;
 use crate::runtime::catch_stop_signals;
 
@@ -136,15 +136,15 @@ async fn commit_input(
     let options = StreamOptions {
         name: arguments.stream,
         allows_merging: arguments.merge,
-        accepts_loss: false,
+        accepts_loss: arguments.accept_loss,
     };
-    let accepts_loss = arguments.accept_loss;
-    let stream = lease.open_stream(StreamOptions { accepts_loss, ..options.clone() }).await?;
+    let stream = lease.open_stream(options).await?;
+    let is_named = stream.epoch().is_some();
     let position = stream.position().transaction_count;
     let mut resumption = Resumption::new(stream.position(), arguments.input_position)?;
-    let (pending, repeated_line) = Default::default();
+    let (pending, repeated_line, skipped_names) = Default::default();
     let mut committer =
-        Committer { lease, options, stream, position, pending, repeated_line, output };
+        Committer { lease, stream, position, pending, repeated_line, skipped_names, output };
     let (mut stop, mut long_line) = (pin!(stop), None);
     let input_result = loop {
         let piece = tokio::select! {
@@ -161,14 +161,20 @@ async fn commit_input(
             },
         };
         let line_number = piece.line_number;
-        let result = if resumption.is_skipping() {
-            resumption.skip_piece(&piece)
+        let is_skipped = resumption.is_skipping();
+        let token =
+            if is_named && !is_skipped { resumption.add_piece(&piece) } else { Bytes::new() };
+        let result = if is_skipped {
+            match resumption.skip_piece(&piece) {
+                Ok(()) => committer.check_skipped_tables(&piece).await,
+                failure => failure,
+            }
         } else if piece.is_last && long_line.is_none() {
-            committer.submit_short_line(piece).await
+            committer.submit_short_line(piece, token).await
         } else {
             // It cannot be repeated, so it must not fail for an earlier line's stale name.
             committer.report_pending().await?;
-            committer.add_to_long_line(&mut long_line, &piece).await
+            committer.add_to_long_line(&mut long_line, &piece, token).await
         };
         if let Err(error) = result {
             break Err(error).with_context(|| format!("line {line_number}"));
@@ -182,8 +188,8 @@ async fn commit_input(
 struct PendingLine {
     number: u64,
     commit: PendingCommit,
-    /// The whole line, if it is one piece. Its names were then resolved from the cache.
-    only_piece: Option<Piece>,
+    /// The whole line and its token, if it is one piece. Its names were then resolved from the cache.
+    only_piece: Option<(Piece, Bytes)>,
 }
 
 /// Never returns if there is no line.
@@ -198,7 +204,6 @@ async fn wait_for_oldest(lines: &mut VecDeque<PendingLine>) -> jovial_client::Re
 struct LongLine {
     transaction: Transaction,
     tables: HashMap<String, Collection>,
-    digest: Digest,
 }
 
 #[derive(Serialize)]
@@ -208,28 +213,41 @@ struct Committed {
 
 struct Committer<'a> {
     lease: &'a Lease,
-    options: StreamOptions,
     stream: OrderedStream,
     /// The stream's transactions that precede `pending`.
     position: u64,
     pending: VecDeque<PendingLine>,
     /// The latest line that was repeated for a stale name.
     repeated_line: u64,
+    /// The tables that the skipped lines write.
+    skipped_names: HashSet<String>,
     output: Output,
 }
 
 impl Committer<'_> {
-    async fn submit_short_line(&mut self, piece: Piece) -> jovial_client::Result<()> {
+    /// Fails with `Fenced` if a table may lack `piece`, which the stream has counted.
+    async fn check_skipped_tables(&mut self, piece: &Piece) -> jovial_client::Result<()> {
+        for Write { table: name, .. } in &piece.writes {
+            if self.skipped_names.contains(name) {
+                continue;
+            }
+            self.skipped_names.insert(name.clone());
+            match self.lease.client().resolve_current_collections(&[name]).await {
+                // As for an idempotency key, a drop or a rename undoes no commit.
+                Err(error) if error.kind == ErrorKind::NotFound => {}
+                result => self.stream.check_tables(&[&result?[0]]).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn submit_short_line(&mut self, piece: Piece, token: Bytes) -> jovial_client::Result<()> {
         let tables = self.lease.client().resolve_collections(&list_names(&piece)).await?;
         let mut transaction = self.lease.begin_transaction();
         add_piece(&mut transaction, &piece, tables.iter());
-        let token = match self.options.name {
-            Some(_) => Digest::default().add_piece(&piece).to_token(),
-            None => Bytes::new(),
-        };
-        let commit = self.stream.submit_with_token(transaction, token).await;
+        let commit = self.stream.submit_with_token(transaction, token.clone()).await;
         let number = piece.line_number;
-        self.pending.push_back(PendingLine { number, commit, only_piece: Some(piece) });
+        self.pending.push_back(PendingLine { number, commit, only_piece: Some((piece, token)) });
         Ok(())
     }
 
@@ -238,13 +256,12 @@ impl Committer<'_> {
         &mut self,
         line: &mut Option<LongLine>,
         piece: &Piece,
+        token: Bytes,
     ) -> jovial_client::Result<()> {
-        let LongLine { transaction, tables, digest } = line.get_or_insert_with(|| LongLine {
+        let LongLine { transaction, tables } = line.get_or_insert_with(|| LongLine {
             transaction: self.lease.begin_transaction(),
             tables: HashMap::new(),
-            digest: Digest::default(),
         });
-        let token = digest.add_piece(piece).to_token();
         let names = list_names(piece);
         let mut new_names: Vec<_> =
             names.iter().copied().filter(|name| !tables.contains_key(*name)).collect();
@@ -306,10 +323,10 @@ impl Committer<'_> {
             && (std::mem::replace(&mut self.repeated_line, first) != first
                 || jovial_client::is_rename_error(&error))
         {
-            self.reopen_stream(error).await.with_context(|| format!("line {first}"))?;
-            for piece in lines.into_iter().map_while(|line| line.only_piece) {
+            self.reopen_stream().await.with_context(|| format!("line {first}"))?;
+            for (piece, token) in lines.into_iter().map_while(|line| line.only_piece) {
                 let line_number = piece.line_number;
-                if let Err(error) = self.submit_short_line(piece).await {
+                if let Err(error) = self.submit_short_line(piece, token).await {
                     Box::pin(self.report_pending()).await?;
                     return Err(error).with_context(|| format!("line {line_number}"));
                 }
@@ -329,19 +346,10 @@ impl Committer<'_> {
         })
     }
 
-    /// Returns `cause` if the stream's own table is gone.
-    async fn reopen_stream(&mut self, cause: Error) -> jovial_client::Result<()> {
-        if let Some(name) = &self.options.name {
-            let client = self.lease.client();
-            let table = client.resolve_current_collections(&[name]).await?.swap_remove(0);
-            if Some(client.describe_collection(&table).await?.metadata_version)
-                != self.stream.epoch()
-            {
-                return Err(cause);
-            }
-        }
-        self.stream = self.lease.open_stream(self.options.clone()).await?;
-        if self.options.name.is_some() && self.stream.position().transaction_count != self.position
+    async fn reopen_stream(&mut self) -> jovial_client::Result<()> {
+        self.stream = self.stream.reopen().await?;
+        if self.stream.epoch().is_some()
+            && self.stream.position().transaction_count != self.position
         {
             return Err(Error::new(ErrorKind::Fenced, "another writer has continued the stream"));
         }

@@ -133,7 +133,8 @@ struct PendingCommit<'a> {
     lease: WriteLease,
     builder: TransactionBuilder<'a>,
     /// The idempotency key, and a timestamp at which it was unused.
-    key: Option<(IdempotencyKey, Timestamp)>,
+    key: Option<(IdempotencyKey<'a>, Timestamp)>,
+    key_created_at: Timestamp,
 }
 
 impl<'a> PendingCommit<'a> {
@@ -145,7 +146,7 @@ impl<'a> PendingCommit<'a> {
     ) -> Result<Self> {
         let lease = session.choose_lease(caller, lease_handle).await?;
         let builder = TransactionBuilder::new(session, caller, &lease.lease, is_repeatable)?;
-        Ok(Self { session, caller, lease, builder, key: None })
+        Ok(Self { session, caller, lease, builder, key: None, key_created_at: Timestamp::MIN })
     }
 
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
@@ -167,6 +168,7 @@ impl<'a> PendingCommit<'a> {
             }
             (Some(text), attempt_id) => {
                 let (session, caller) = (self.session, self.caller);
+                self.key_created_at = Timestamp(part.key_created_at);
                 let read_key = retry_stale_names(|| async {
                     let key =
                         IdempotencyKey::resolve(session, caller, text, attempt_id, &names).await?;
@@ -194,7 +196,9 @@ impl<'a> PendingCommit<'a> {
 
     async fn finish(mut self) -> Result<api::CommitResponse> {
         if let Some((key, read_timestamp)) = &self.key {
-            let tables = key.encode_table_names(self.builder.iter_written_names());
+            let written = Vec::from_iter(self.builder.iter_written_tables().map(|(_, it)| it));
+            key.check_unused(self.lease.lease.id(), Some(&written), self.key_created_at).await?;
+            let tables = key.encode_tables(self.builder.iter_written_tables());
             key.claim_for_commit(&mut self.builder.transaction, *read_timestamp, tables);
         }
         let result = if self.builder.is_empty() && self.key.is_none() {

@@ -92,11 +92,11 @@ impl<'a> TransactionBuilder<'a> {
         self.totals.precondition_count + self.totals.metadata_version_count > 0
     }
 
-    /// Iterates over the names of the tables that the transaction writes.
-    pub fn iter_written_names(&self) -> impl Iterator<Item = &str> {
+    /// Iterates over the tables that the transaction writes, with their names.
+    pub fn iter_written_tables(&self) -> impl Iterator<Item = (&str, &Collection)> {
         let written =
             self.collections.iter().filter(|(_, it)| self.totals.written.contains(&it.id()));
-        written.map(|(name, _)| name.as_str())
+        written.map(|(name, table)| (name.as_str(), table))
     }
 
     pub fn is_empty(&self) -> bool {

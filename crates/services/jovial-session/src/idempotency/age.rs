@@ -48,10 +48,15 @@ impl AgeIndex {
         if checkpoints.last().is_none_or(|last| last.age >= retention / CHECKPOINTS_PER_RETENTION) {
             checkpoints.push(Checkpoint { timestamp, age: Duration::ZERO });
         }
-        let min_age = retention.saturating_add(interval);
-        let index = checkpoints.iter().rposition(|checkpoint| checkpoint.age >= min_age)?;
-        checkpoints.drain(..index);
-        Some(checkpoints[0].timestamp)
+        let cutoff = self.get_cutoff(retention)?;
+        self.checkpoints.retain(|checkpoint| checkpoint.timestamp >= cutoff);
+        Some(cutoff)
+    }
+
+    /// Returns the highest timestamp that is known to be older than `retention`.
+    pub fn get_cutoff(&self, retention: Duration) -> Option<Timestamp> {
+        let min_age = retention.saturating_add(get_tick_interval(retention));
+        self.checkpoints.iter().rfind(|checkpoint| checkpoint.age >= min_age).map(|it| it.timestamp)
     }
 }
 

@@ -101,6 +101,20 @@ fn is_key_table(name: &str) -> bool {
     name.split_once('/').is_some_and(|(_, name)| name == TABLE_NAME)
 }
 
+/// Returns the highest timestamp whose keys may have expired, or `MIN`.
+pub(super) async fn read_cutoff(client: &Client, retention: Duration) -> Result<Timestamp> {
+    let read_row = async {
+        let table = client.resolve_collection(&format!("{SYSTEM_TENANT}/{AGE_TABLE_NAME}")).await?;
+        client.read(&[ReadTarget::key(&table, AGE_ROW_KEY)], ReadTime::Latest).await
+    };
+    let snapshot = match read_row.await {
+        Err(error) if error.kind == ErrorKind::NotFound => return Ok(Timestamp::MIN),
+        result => result?,
+    };
+    let index = snapshot.rows(0).find_map(|row| serde_json::from_slice::<AgeIndex>(row.value).ok());
+    Ok(index.and_then(|it| it.get_cutoff(retention)).unwrap_or_default())
+}
+
 /// Applies [`AgeIndex::record_tick`] to the stored index. Returns the tick and the cutoff.
 async fn record_tick(
     lease: &Lease,

@@ -9,8 +9,8 @@
 //! one attempt writes its abort record under `KEY \0 ATTEMPT_ID` instead. Only the commits of that
 //! attempt depend on that row, so the key stays usable.
 //!
-//! A row names the tables that its commit wrote. It counts as a commit only while they have the same
-//! history: a restore marks the row, and a session checks for a re-creation or a forced recovery.
+//! A row has the names and the ids of the tables that its commit wrote. It counts as a commit only
+//! while they have it, which `histories` checks. `orphans` checks that a missing row was not lost.
 //!
 //! The store replaces the `null` at the end of a new row with the commit timestamp. In a row of
 //! release 0.4.0 or earlier, that is only the timestamp of the row's update, which the elected session
@@ -18,18 +18,23 @@
 
 mod age;
 mod expiry;
+mod histories;
+mod orphans;
 mod timestamps;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_client::{
-    Collection, CollectionKind, CollectionSpec, Error, ErrorKind, Lease, QueryOptions, ReadTarget,
-    ReadTime, Result, Snapshot, Timestamp, Transaction, split_collection_name, validate_name,
+    Collection, CollectionId, CollectionSpec, Error, ErrorKind, IdRanges, Lease, QueryOptions,
+    ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction, split_collection_name,
+    validate_name,
 };
 use jovial_reconciler::ensure_table;
 use serde::{Deserialize, Serialize};
 
 pub use self::expiry::expire_keys;
+pub use self::orphans::OrphanEnds;
 use crate::access::Caller;
 use crate::calls::retry_stale_names;
 use crate::session::Session;
@@ -50,6 +55,9 @@ fn get_history_retention(key_retention: Duration) -> Duration {
     key_retention.saturating_mul(2)
 }
 
+/// The id of each table that a commit writes, by the name that its record has.
+type WrittenTables = BTreeMap<String, CollectionId>;
+
 /// The value of a key's row. The tag is the format's version.
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -66,6 +74,12 @@ enum Record {
         /// rename the tenant. They are unknown in a record of release 0.5.0 or earlier.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         tables: Option<Vec<String>>,
+        /// The id of each of `tables`, from release 0.7.0 on.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        table_ids: Vec<CollectionId>,
+        /// See [`jovial_client::KeyedCommit::restored_ids`].
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        restored_ids: IdRanges,
         /// A restore has replaced a table that the commit may have written.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_superseded: bool,
@@ -119,22 +133,24 @@ fn build_superseded_error(record: &Record, cause: &str) -> Error {
     Error::new(ErrorKind::Compacted, message)
 }
 
-pub struct IdempotencyKey {
+pub struct IdempotencyKey<'a> {
+    session: &'a Session,
+    caller: &'a Caller,
     lease: Lease,
     /// The key's row, and then the attempt's if there is one.
     targets: Vec<ReadTarget>,
     attempt_id: Option<String>,
     tenant: String,
-    /// The collections of other tenants that the caller's commit names.
-    foreign_names: Vec<String>,
+    /// The collections that the caller's commit names.
+    repeated_names: Vec<String>,
 }
 
-impl IdempotencyKey {
+impl<'a> IdempotencyKey<'a> {
     /// Parses `TENANT/KEY`, and creates the tenant's table if needed. It fails instead unless the
     /// collections `required_names` exist, so that a refused commit creates no table or tenant.
     pub async fn resolve(
-        session: &Session,
-        caller: &Caller,
+        session: &'a Session,
+        caller: &'a Caller,
         text: &str,
         attempt_id: Option<&str>,
         required_names: &[&String],
@@ -160,11 +176,9 @@ impl IdempotencyKey {
         let row_keys = [Some(key.to_owned()), attempt_id.map(|id| format!("{key}\0{id}"))];
         let targets = row_keys.iter().flatten().map(|key| ReadTarget::key(&table, key.as_bytes()));
         let (lease, attempt_id) = (session.get_lease().await?, attempt_id.map(str::to_owned));
-        let foreign_names =
-            required_names.iter().filter(|name| strip_tenant(name, tenant).is_none());
-        let foreign_names = foreign_names.map(|name| name.to_string()).collect();
+        let repeated_names = required_names.iter().map(|name| name.to_string()).collect();
         let (targets, tenant) = (targets.collect(), tenant.to_owned());
-        Ok(Self { targets, lease, attempt_id, tenant, foreign_names })
+        Ok(Self { session, caller, targets, lease, attempt_id, tenant, repeated_names })
     }
 
     pub async fn read_state(&self) -> Result<KeyState> {
@@ -181,66 +195,6 @@ impl IdempotencyKey {
                 self.find_commit(record, snapshot.timestamp()).await.map(KeyState::Committed)
             }
         }
-    }
-
-    /// Fails with `Compacted` if a table that the commit of `record` wrote may lack it, because of a
-    /// re-creation or a forced recovery. If `record` does not name its tables, it checks the tenant's
-    /// for recoveries, and those of other tenants that the repeat names for any replacement.
-    async fn check_histories(&self, record: &Record) -> Result<()> {
-        let (client, Record::V1 { tables: names, .. }) = (self.lease.client(), record);
-        let mut tables = vec![self.targets[0].collection.clone()];
-        tables.extend(self.find_tables(names.as_ref().unwrap_or(&self.foreign_names)).await?);
-        let named_count = tables.len();
-        // After a rename, any renamed table of the tenants may be one that the commit wrote.
-        if let Some(names) = names
-            && (named_count <= names.len() || tables.iter().any(|it| it.get_name_version() > 0))
-        {
-            let tenants = names.iter().filter_map(|name| name.split('/').next());
-            let tenants = tenants.map(|it| if it.is_empty() { &self.tenant[..] } else { it });
-            for tenant in std::collections::BTreeSet::from_iter(tenants) {
-                let others = client.list_collections(Some(tenant)).await?.into_iter();
-                tables.extend(
-                    others.filter(|it| {
-                        it.kind() == CollectionKind::Table && it.get_name_version() > 0
-                    }),
-                );
-            }
-        }
-        if names.is_none() {
-            let others = client.list_collections(Some(&self.tenant)).await?.into_iter();
-            tables.extend(others.filter(|it| it.kind() == CollectionKind::Table));
-        }
-        let origins = client.read_origins(&tables).await?;
-        let (key_origin, timestamp) = (&origins[0], record.estimate_commit_timestamp());
-        for (index, (table, origin)) in tables.iter().zip(&origins).enumerate().skip(1) {
-            let may_lack_commit = match names {
-                Some(_) if index < named_count => origin.may_lack_commit(key_origin, timestamp),
-                None if index < named_count && origin.created_at > timestamp => true,
-                _ => origin.get_separate_loss_end(key_origin) > timestamp,
-            };
-            if may_lack_commit {
-                let cause = format!("{table} has since been replaced or has had a forced recovery");
-                return Err(build_superseded_error(record, &cause));
-            }
-        }
-        Ok(())
-    }
-
-    /// Resolves the `names` of a record, and omits the dropped ones.
-    async fn find_tables(&self, names: &[String]) -> Result<Vec<Collection>> {
-        let get_tenant = |name: &str| if name.starts_with('/') { &self.tenant[..] } else { "" };
-        let names = Vec::from_iter(names.iter().map(|name| format!("{}{name}", get_tenant(name))));
-        let (mut tables, mut batches) = (Vec::new(), vec![&names[..]]);
-        // A batch is all or none, so one with a dropped table is bisected.
-        while let Some(batch) = batches.pop() {
-            match self.lease.client().resolve_current_collections(batch).await {
-                Ok(resolved) => tables.extend(resolved),
-                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
-                Err(_) if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
-                Err(_) => {}
-            }
-        }
-        Ok(tables)
     }
 
     /// Like [`Self::read_state`], for a commit in flight that read the key as unused at
@@ -306,15 +260,15 @@ impl IdempotencyKey {
         }
     }
 
-    /// Returns `names` as a record has them, or `None` if they exceed `MAX_TABLE_NAME_BYTES`.
-    pub fn encode_table_names<'a>(
+    /// Returns `tables` as a record has them, or `None` if their names exceed `MAX_TABLE_NAME_BYTES`.
+    pub fn encode_tables<'t>(
         &self,
-        names: impl Iterator<Item = &'a str>,
-    ) -> Option<Vec<String>> {
-        let names = names.map(|name| strip_tenant(name, &self.tenant).unwrap_or(name).to_owned());
-        let mut names = Vec::from_iter(names);
-        names.sort_unstable();
-        Some(names).filter(|it| it.iter().map(String::len).sum::<usize>() <= MAX_TABLE_NAME_BYTES)
+        tables: impl Iterator<Item = (&'t str, &'t Collection)>,
+    ) -> Option<WrittenTables> {
+        let encode_name = |name| strip_tenant(name, &self.tenant).unwrap_or(name).to_owned();
+        let tables =
+            WrittenTables::from_iter(tables.map(|(name, it)| (encode_name(name), it.id())));
+        Some(tables).filter(|it| it.keys().map(String::len).sum::<usize>() <= MAX_TABLE_NAME_BYTES)
     }
 
     /// Makes `transaction`, which writes `tables`, use the key, which was unused at `read_timestamp`.
@@ -322,7 +276,7 @@ impl IdempotencyKey {
         &self,
         transaction: &mut Transaction,
         read_timestamp: Timestamp,
-        tables: Option<Vec<String>>,
+        tables: Option<WrittenTables>,
     ) {
         transaction.allow_idempotency_key();
         for ReadTarget { collection, range, .. } in &self.targets {
@@ -336,7 +290,7 @@ impl IdempotencyKey {
         transaction: &mut Transaction,
         is_committed: bool,
         read_timestamp: Timestamp,
-        tables: Option<Vec<String>>,
+        tables: Option<WrittenTables>,
     ) {
         let target = &self.targets[if is_committed { 0 } else { self.targets.len() - 1 }];
         let written_at = self.lease.client().estimate_timestamp();
@@ -347,7 +301,9 @@ impl IdempotencyKey {
             written_at,
             committed_at: None,
             attempt_id,
-            tables,
+            table_ids: tables.iter().flat_map(|it| it.values().copied()).collect(),
+            tables: tables.map(|it| it.into_keys().collect()),
+            restored_ids: IdRanges::new(),
             is_superseded: false,
         };
         let value = serde_json::to_vec(&record).expect("a record has no map");
@@ -361,7 +317,9 @@ impl IdempotencyKey {
             match self.read_state().await? {
                 KeyState::Committed(commit) => return Ok(Some(commit)),
                 KeyState::Aborted => return Ok(None),
-                KeyState::Unused(_) => {}
+                KeyState::Unused(_) => {
+                    self.check_unused(self.lease.id(), None, Timestamp::MIN).await?
+                }
             }
             let abort = self.lease.read_then_write(&self.targets, |snapshot, transaction| {
                 if self.find_record(snapshot)?.is_none() {

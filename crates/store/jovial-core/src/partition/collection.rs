@@ -63,6 +63,8 @@ pub struct Collection {
     pub is_derived: bool,
     /// For each other partition, the latest commit on this table that may have written there too.
     pub shared_commits: BTreeMap<GroupId, Timestamp>,
+    /// See `CollectionDescription::shared_loss_end`. It is set when a loss is accepted, from version 6 on.
+    pub shared_loss_end: Option<Timestamp>,
     /// `last_write` before the first write under the rules of version 3, or `None` until that write.
     pub last_legacy_write: Option<Timestamp>,
     /// The start of a lost interval after which the collection is refused, until it is accepted.
@@ -121,6 +123,7 @@ impl Collection {
             move_count: 0,
             is_derived: false,
             shared_commits: BTreeMap::new(),
+            shared_loss_end: None,
             last_legacy_write: None,
             outdated_at: None,
             unversioned_since: Timestamp::MIN,

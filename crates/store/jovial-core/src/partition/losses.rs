@@ -347,6 +347,12 @@ impl Partition {
             {
                 state.version_floor = loss_end.max(state.created_at.next()).0;
             }
+            if self.rules >= Rules::Version6 {
+                let intervals = self.loss_check.iter_intervals(state);
+                let ends = intervals.filter(|it| state.has_shared_commit(it)).map(|it| it.end);
+                state.shared_loss_end =
+                    ends.chain(state.shared_loss_end).max().or(Some(Timestamp::MIN));
+            }
             let intervals = self.loss_check.iter_intervals(state);
             let shared =
                 intervals.filter(|it| self.rules < Rules::Version4 || state.has_shared_commit(it));

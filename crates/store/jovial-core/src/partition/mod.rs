@@ -399,6 +399,7 @@ impl Partition {
                 unversioned_since: state.get_unversioned_since(),
                 is_replacement: state.is_replacement(),
                 lost_until: self.get_loss_end(state),
+                shared_loss_end: state.shared_loss_end,
                 is_derived: state.is_derived,
                 undecided: undecided
                     .map(|transaction| (transaction.id().lease, transaction.participants.clone())),

@@ -9,7 +9,7 @@ use jovial_proto::data::{STREAM_METADATA_PREFIX, StreamBatch, TransactionPart};
 use jovial_types::{CollectionId, ErrorKind, Rows, Timestamp};
 
 use super::undecided::iter_written;
-use super::{Partition, Transaction, TransactionId, refuse};
+use super::{Partition, Rules, Transaction, TransactionId, refuse};
 
 /// Returns whether `rows` only replace positions, whose keys count transactions from 1.
 fn is_position_change(rows: &Rows) -> bool {
@@ -76,7 +76,28 @@ impl Partition {
         Ok(())
     }
 
-    /// Refuses `batch` if a table of `part` may lack earlier transactions of its stream.
+    /// Refuses `part` if it writes the table of a stream without that stream's epoch.
+    pub(super) fn check_position_writes(&self, part: &TransactionPart) -> Result<(), Refusal> {
+        let own_table = part.batch.as_ref().and_then(|batch| batch.epoch);
+        let own_table = own_table.filter(|epoch| part.metadata_versions.contains(epoch));
+        for id in iter_written(part).filter(|_| self.rules >= Rules::Version6) {
+            let state = self.get_live(id)?;
+            // A restore loads the position into a hidden table.
+            if state.metadata.starts_with(STREAM_METADATA_PREFIX.as_bytes())
+                && own_table.is_none_or(|(table, _)| table != id)
+                && !state.is_hidden()
+            {
+                let message = format!(
+                    "collection {id} has the position of a stream, which only that stream may write; drop it to start at position 0"
+                );
+                return Err(refuse(ErrorKind::Invalid, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses `batch` if a table of `part` has had a forced recovery or a restore while its stream was
+    /// open. The client checks each table once, and this covers the time after that.
     pub(super) fn check_batch_history(
         &self,
         part: &TransactionPart,

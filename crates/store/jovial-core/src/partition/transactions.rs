@@ -134,6 +134,7 @@ impl Partition {
         if let Some(batch) = &part.batch {
             self.check_batch_history(part, batch)?;
         }
+        self.check_position_writes(part)?;
         // A new vote would delay the drop.
         if !transaction.participants.is_empty()
             && iter_used(part).any(|it| self.pending_drops.contains(&it))

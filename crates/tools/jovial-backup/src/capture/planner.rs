@@ -178,7 +178,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Records the origin of each table that has begun a history.
+    /// Records the origin of each table that has begun a history or has been renamed.
     async fn read_origins(
         &mut self,
         described: &[(Collection, CollectionDescription)],
@@ -186,7 +186,9 @@ impl Planner<'_> {
         let changed = described.iter().filter(|(collection, it)| {
             let known = &self.state.collections[&collection.id()];
             collection.kind() == CollectionKind::Table
-                && (known.history_version, known.created_at) != (it.history_version, it.created_at)
+                && ((known.history_version, known.created_at)
+                    != (it.history_version, it.created_at)
+                    || known.origin.is_some_and(|origin| origin.name_version != it.name_version))
         });
         let changed = Vec::from_iter(changed.map(|(table, description)| (table, description)));
         for origin in self.client.find_origins(changed).await? {

@@ -128,3 +128,17 @@ fn fence_stream_that_predates_a_forced_recovery_even_after_a_move() {
         assert_eq!(fixture.commit(300, create_started_at(100)), committed_at(302));
     }
 }
+
+#[test]
+fn refuse_a_write_to_the_table_of_a_stream_without_its_epoch() {
+    let mut fixture = Fixture::new();
+    let write_position = |mut transaction: Transaction| {
+        transaction.part.writes[0] = (OTHER_TABLE, create_rows("1"));
+        transaction
+    };
+    assert_eq!(fixture.commit(10, write_position(create_write(1, "a"))), committed_at(10));
+    fixture.mutate(20, raise_epoch(0));
+    for transaction in [create_write(2, "a"), create_batch(3, None)] {
+        assert_error_kind(fixture.commit(30, write_position(transaction)), ErrorKind::Invalid);
+    }
+}
