@@ -33,10 +33,15 @@ it peeks at before it commits. The price is that a standby cannot be the origin,
   If that table was also created and dropped between two queries, and not written while attached, no catalog row and no message of pgoutput remains. Only an event trigger
   or a snapshot after every gap between two queries would cover that. An expected failure shows it.
 
+The query takes about 1.2 ms, and 35 µs more for each table of 10 columns. Forbidding sequential scans changed nothing. The lag was compared only on an overloaded
+machine, once each, with pgbench at about 2,000 transactions a second: p50 and p99 were 861 and 1,675 ms before, and 665 and 1,614 ms after. That shows
+nothing about the cost, so the figures in docs/performance.md still have to be measured again.
+
 ## Slots
 
 A slot name with the epoch would fence a former leader, but it would break monitoring by name, and leave slots behind. `application_name` is visible to
-every role, and a role may end its own sessions, so that carries the owner and the order of leaders.
+every role, and a role may end its own sessions, so that carries the owner and the order of leaders. An inactive slot shows no owner, so a tenant
+may replace it only if the store has its stream or its tables.
 
 ## TLS
 
