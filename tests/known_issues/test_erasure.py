@@ -1,0 +1,170 @@
+"""`tenant drop --wait` must end, leave no row or key, and spare other tenants (docs/tenants.md)."""
+
+import subprocess
+import time
+from pathlib import Path
+
+import jovial
+import pytest
+
+from cluster import (
+    SESSION_INDEX,
+    build_write,
+    poll_until,
+    require_condition,
+    wait_until,
+)
+
+KEY = "customer-7f3a9c51e2d84b60@example.com"
+ERASURE_TIMEOUT_SECS = 30
+
+
+def start_overflowing_view(cluster, is_control):
+    """Creates the view `acme/copy`, which fails unless `is_control`. The cause quotes `KEY`."""
+    cluster.start_session()
+    cluster.start_compute_cluster()
+    cluster.run_step("collection", "create", "acme/orders")
+    write = build_write("acme/orders", KEY, diff=1 if is_control else 2**63 - 1)
+    for index in range(2):
+        cluster.call_step("commit", writes=[write], idempotency_key=f"acme/{index}")
+    view = {"name": "acme/copy", "cluster": "c1", "op": "union", "inputs": ["acme/orders"]}
+    cluster.call_step("create-view", **view)
+    state = "current" if is_control else "failed"
+    wait_until(f"a {state} view", lambda: cluster.run_step("view", "list").body["state"] == state)
+
+
+def erase_tenant(cluster, tenant):
+    cluster.run_step("tenant", "drop", tenant, "--wait")
+
+
+def is_erased(cluster, tenant):
+    return cluster.run_command("tenant", "show", tenant).error == "not_found"
+
+
+@pytest.mark.known_issue("the cause of a view's failure, in `system`, quotes a key")
+def test_erase_key_of_failed_view(cluster, is_control):
+    cluster.start_store()
+    start_overflowing_view(cluster, is_control)
+    require_condition(cluster.list_files_with_text(KEY), "no file has the key as plain bytes")
+    cluster.stop_process("controller")
+    cluster.stop_process("worker")
+    erase_tenant(cluster, "acme")
+    assert cluster.list_files_with_text(KEY) == []
+
+
+@pytest.mark.known_issue("`monitor` sees the cause of a view's failure, which quotes a key")
+def test_hide_key_of_failed_view_from_monitor(cluster, is_control):
+    cluster.enable_tls()
+    cluster.start_store()
+    start_overflowing_view(cluster, is_control)
+    credential = ("--tls-dir", cluster.tls_directory / "monitor")
+    assert KEY not in cluster.run_step("read", "system/replicas.c1", *credential).text
+
+
+@pytest.mark.known_issue(
+    "a write to a deleted table is logged before it is refused, unless its client has learned of"
+    " the drop",
+    strict=False,
+)
+def test_log_no_late_write_to_erased_table(cluster, is_control):
+    """A frozen gateway's late copy of an acknowledged commit takes the same path."""
+    cluster.start_store()
+    cluster.run_step("collection", "create", "acme/orders")
+    submit_writes = cluster.start_commit_stream("--timeout", "60s")
+    submit_writes([build_write("acme/orders", KEY)])
+    wait_until("a commit", cluster.count_stream_commits)
+    erase_tenant(cluster, "acme")
+    if not is_control:
+        submit_writes([build_write("acme/orders", KEY)])
+        wait_until("a refusal", lambda: cluster.processes["stream"].poll() is not None)
+    assert cluster.list_files_with_text(KEY) == []
+
+
+@pytest.mark.known_issue("the check for other tenants' views omits those of dropped tables")
+def test_refuse_erasure_while_view_has_rows_of_dropped_table(cluster, is_control):
+    cluster.start_store()
+    cluster.start_compute_cluster()
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders", [KEY])
+    view = ("analytics/orders", "--cluster", "c1", "--op", "union", "--input", "acme/orders")
+    cluster.run_step("view", "create", *view)
+    cluster.run_step("collection", "set-retention", "analytics/orders", "1h")
+    wait_until("the view's row", lambda: KEY in cluster.run_command("read", view[0]).text)
+    timestamp = cluster.run_step("read", view[0]).body["timestamp"]
+    if not is_control:
+        # A tenant's own credential always forces the drop.
+        cluster.run_step("collection", "drop", "acme/orders", "--force")
+    drop = cluster.run_command("tenant", "drop", "acme", "--wait").require_success("conflict")
+    assert not drop.is_ok or KEY not in cluster.run_step("read", view[0], "--at", timestamp).text
+
+
+@pytest.mark.known_issue("`GetErasure` reports every unknown `tenant_id` as erased")
+def test_confirm_no_erasure_for_unknown_tenant_id(cluster, is_control):
+    cluster.start_store()
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders")
+    cluster.call_step("create-savepoint", name="sink", collections=["acme/orders"], ttl_ms=600_000)
+    tenant_id = cluster.call_step("drop-tenant", tenant="acme")["tenant_id"] if is_control else 0
+    erasure = cluster.call_session("get-erasure", tenant="acme", tenant_id=tenant_id)
+    require_condition(erasure.error in (None, "invalid", "not_found"), f"failed: {erasure}")
+    assert not erasure.body.get("is_erased")
+
+
+@pytest.mark.known_issue("a node does not repeat the failed deletion of a batch file")
+def test_finish_erasure_after_failed_unlink(cluster, is_control):
+    library, fault_path = cluster.directory / "failing_unlink.so", cluster.directory / "fault"
+    source = Path(__file__).with_name("failing_unlink.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    environment = {"LD_PRELOAD": str(library), "UNLINK_FAULT_FILE": str(fault_path)}
+    cluster.start_store(environment=environment)
+    cluster.run_step("collection", "create", "acme/orders", "earlier/orders")
+    cluster.upsert_rows("acme/orders", [KEY])
+    # An erasure flushes every partition.
+    erase_tenant(cluster, "earlier")
+    wait_until("a flush", lambda: any(".batch" in it for it in cluster.list_files_with_text(KEY)))
+    if not is_control:
+        fault_path.touch()
+    cluster.run_step("tenant", "drop", "acme")
+    if not is_control:
+        wait_until("a failed deletion", fault_path.read_bytes)
+        time.sleep(2)
+        fault_path.unlink()
+    assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
+
+
+@pytest.mark.known_issue(
+    "an erasure waits for the catalog's log archive, which only some leaders have", strict=False
+)
+def test_finish_erasure_beside_log_archive_of_catalog(cluster, is_control):
+    cluster.start_store("--memory-limit", "64MiB")
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders")
+    cluster.stop_process("node2")
+    # The catalog's leader archives what exceeds 1/32 of the memory limit for the stopped node.
+    for round_index in range(0 if is_control else 12):
+        names = [f"other/{round_index}-{index}-".ljust(240, "x") for index in range(1000)]
+        cluster.run_step("collection", "create", *names)
+        cluster.run_command("collection", "drop", *names)
+    cluster.run_step("tenant", "drop", "acme")
+    assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
+
+
+@pytest.mark.known_issue(
+    "a session's holds of all tenants share the lease that `tenant drop` names; load may end it"
+    " before the drop",
+    strict=False,
+)
+def test_keep_other_holds_when_lease_that_delays_erasure_is_revoked(cluster, is_control):
+    cluster.start_store()
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders", "shop/orders")
+    with (
+        jovial.Client(cluster.get_address(SESSION_INDEX)) as client,
+        client.hold("shop/orders" if is_control else "acme/orders"),
+        client.hold("shop/orders"),
+    ):
+        drop = cluster.run_step("tenant", "drop", "acme").body
+        named_leases = {hold["lease"] for hold in drop.get("holds", [])}
+        holds = cluster.run_step("hold", "list", "shop/orders").lines
+        assert named_leases.isdisjoint(hold["lease"] for hold in holds)

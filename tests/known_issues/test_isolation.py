@@ -1,0 +1,138 @@
+"""One tenant must not exhaust a shared worker, session or catalog (docs/limits.md)."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import WAIT_TIMEOUT_SECS, poll_until, require_condition
+
+
+def create_views(cluster, view_count, **definition):
+    """Creates `view_count` views of the table `busy/orders`."""
+
+    def create_view(index):
+        fields = {"name": f"busy/view-{index}", "cluster": "c1", "inputs": ["busy/orders"]}
+        cluster.call_step("create-view", **fields, **definition)
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(create_view, range(view_count)))
+
+
+def start_store_with_view(cluster):
+    cluster.start_store()
+    cluster.start_session()
+    cluster.run_step("collection", "create", "busy/orders", "shop/orders")
+    view = {"name": "shop/totals", "cluster": "c1", "op": "count", "inputs": ["shop/orders"]}
+    cluster.call_step("create-view", **view)
+
+
+@pytest.mark.known_issue(
+    "each failed view reads every assignment at each retry; the peak depends on their overlap",
+    strict=False,
+)
+def test_keep_worker_alive_beside_failed_views_of_other_tenant(cluster, is_control):
+    """With thousands of small failed views, the same reads stall the healthy views."""
+    start_store_with_view(cluster)
+    # The worker refuses a custom plan, so these views fail.
+    create_views(cluster, 64, plan="p" * (10 if is_control else 131_000))
+    cluster.start_compute_cluster(prefix=("prlimit", f"--data={384 << 20}", "--core=0"))
+    cluster.allow_exit("worker")
+    if poll_until(lambda: cluster.processes["worker"].poll() is not None, 25):
+        log = cluster.read_log("worker")
+        assert "memory allocation" not in log
+        require_condition(False, f"the worker has exited: {log[-2000:]}")
+
+
+@pytest.mark.known_issue(
+    "`ListViews` reads every tenant's plans outside the budget; the peak depends on the overlap",
+    strict=False,
+)
+def test_list_views_without_loading_plans_of_other_tenants(cluster, is_control):
+    plan_mib, caller_count = 8, 8
+    start_store_with_view(cluster)
+    create_views(cluster, plan_mib * 8, plan="p" * (10 if is_control else 131_000))
+    cluster.stop_process("session12")
+    cluster.start_session()
+    initial_mib = cluster.get_peak_memory_mib("session12")
+    with ThreadPoolExecutor(caller_count) as executor:
+        calls = [
+            executor.submit(cluster.call_step, "list-views", tenant="shop")
+            for _ in range(caller_count)
+        ]
+    require_condition(all(len(call.result()["views"]) == 1 for call in calls), "expected one view")
+    assert cluster.get_peak_memory_mib("session12") - initial_mib < 4 * plan_mib
+
+
+@pytest.mark.known_issue(
+    "calls on a savepoint have no budget; the peak depends on their overlap", strict=False
+)
+def test_bound_session_memory_for_savepoint_calls(cluster, is_control):
+    """1 GiB suffices for a session, and one tenant gets a quarter of each budget."""
+    caller_count, max_growth_mib = 300, 256
+    cluster.enable_tls("busy")
+    cluster.start_store()
+    cluster.start_session()
+    tables = [f"busy/orders-of-region-{index}" for index in range(1 if is_control else 4096)]
+    cluster.run_step("collection", "create", *tables)
+    cluster.call_step("create-savepoint", name="busy/sink", collections=tables, ttl_ms=3_600_000)
+    initial_mib, barrier = cluster.get_peak_memory_mib("session12"), threading.Barrier(caller_count)
+
+    def get_savepoint(connection):
+        barrier.wait(WAIT_TIMEOUT_SECS)
+        connection.request("POST", "/v1/get-savepoint", '{"name": "busy/sink"}')
+        connection.getresponse().read()
+        connection.close()
+
+    connections = [cluster.connect_session("busy") for _ in range(caller_count)]
+    with ThreadPoolExecutor(caller_count) as executor:
+        list(executor.map(get_savepoint, connections))
+    assert cluster.get_peak_memory_mib("session12") - initial_mib < max_growth_mib
+
+
+@pytest.mark.known_issue("the nodes' memory for collections has no share for each tenant")
+def test_create_table_beside_tenant_with_most_tables(cluster, is_control):
+    cluster.start_store("--memory-limit", "64MiB")
+    cluster.run_step("collection", "create", "shop/orders")
+    # A storage quota does not count empty tables.
+    table_count = 0
+    for batch_size, name_bytes in [] if is_control else [(1000, 240), (30, 240), (1, 0)]:
+        while True:
+            indexes = range(table_count, table_count + batch_size)
+            names = [f"busy/{index}".ljust(name_bytes, "x") for index in indexes]
+            table_count += batch_size
+            creation = cluster.run_command("collection", "create", *names)
+            if not creation.require_success(unless="memory").is_ok:
+                break
+    creation = cluster.run_command("collection", "create", "shop/invoices")
+    assert creation.require_success(unless="memory").is_ok
+
+
+@pytest.mark.known_issue(
+    "each change of a savepoint visits all others; CPU times vary with load", strict=False
+)
+def test_change_savepoint_at_cost_independent_of_other_savepoints(cluster, is_control):
+    """A restart spends that time again for each logged change, and serves nothing meanwhile."""
+    cluster.start_store()
+    cluster.start_session()
+    tables = [f"shop/t{index}" for index in range(2048)]
+    cluster.run_step("collection", "create", *tables)
+
+    def create_savepoint(name, collections):
+        cluster.call_step("create-savepoint", name=name, collections=collections, ttl_ms=3_600_000)
+
+    def measure_advances():
+        initial_secs = cluster.get_cpu_secs("node0", "control")
+        for _ in range(30):
+            cluster.call_step("advance-savepoint", name="shop/sink")
+        return cluster.get_cpu_secs("node0", "control") - initial_secs
+
+    # An earlier savepoint keeps the tables' sinces, so no advance changes them.
+    create_savepoint("shop/earlier", tables)
+    create_savepoint("shop/sink", tables)
+    baseline_secs = measure_advances()
+    with ThreadPoolExecutor(8) as executor:
+        names = [f"sink-{index}" for index in range(0 if is_control else 128)]
+        list(executor.map(lambda name: create_savepoint(name, tables), names))
+    loaded_secs = measure_advances()
+    assert loaded_secs < 3 * baseline_secs + 0.05
