@@ -47,10 +47,8 @@ The model `histories` has 479,783 states, and a counterexample of at most five s
 
 ## What it relies on
 
-A caller must keep the version that came with a position. `Freshest` and a listen still reveal times ahead of the present, with their version. If a caller
-drops it, and the source is replaced, and the time passes, a read there gets the history that had the name at that time. Stopping those calls at the
-present unless they have a version would end that too, but a writer that leads the present could then not read its own append, and a listen could not follow it.
-It was not built. A listen that resumes without a version on a source that this cluster has replaced is still refused, as in 0.5.0.
+A caller that passes a version to read ahead of the present must keep it with the position. Without one, `Freshest` and a listen stop at the present:
+`bugs/freshest-time-passes-in-successor.md`. A listen that resumes without a version on a source that this cluster has replaced is still refused, as in 0.5.0.
 
 A handle that had observed a source first applied its version to every position, since a `Timestamp` does not say where it came from. So a stored
 offset, given after a watch or a `Freshest` read of the successor through the same handle, was answered from the successor.
@@ -60,10 +58,10 @@ offset, given after a watch or a `Freshest` read of the successor through the sa
 | Vouch only for numbers that the handle has returned or passed through | Not exact: a successor passes through the stored offset too |
 | Vouch if the handle created or wrote the source | Not exact: a program that restarts creates the missing source, and then resumes |
 | A position type that includes the version, as Python's does | Exact, but it changes every Rust call that takes a time, and every program of 0.5.0 |
-| Vouch only where the name has had no other history | Chosen. It is what 0.5.0 required. The version that a handle has observed in a replacement still refuses a later history, but is never sent |
+| Vouch only where the name has had no other history | Release 0.6.0. Not exact: a cluster from plain `init` knows no earlier one |
+| Never vouch | Chosen. The version that a handle has observed still refuses a later history, but is never sent |
 
 The library's own callers that continue from a frontier they have just received (upserts, views, backups) say so with `attach_history_versions`.
-One case cannot be detected: a bare offset from one cluster, given to a handle that has observed a source of that name in an unrelated cluster from plain `init`.
 
 ## Wrong guesses
 

@@ -342,8 +342,8 @@ def test_write_table_that_replaces_cached_source(cluster: Cluster, table: str) -
 def test_carry_history_versions_in_positions(client: jovial.Client, table: str) -> None:
     source = f"{table}-offsets"
     client.create_collections(source, kind="source")
-    client.hold(source, timestamp=5).release()
     version = client.describe_collection(source).history_version
+    client.hold(source, timestamp=jovial.Position(5, {source: version})).release()
     with pytest.raises(jovial.CompactedError):
         client.hold(source, timestamp=jovial.Position(5))
     with client.hold(source, freshness="available") as hold:

@@ -319,6 +319,19 @@ def test_refuse_plain_offset_that_created_source_answered_before_its_replacement
                 next(restarted.listen(name, from_timestamp=offset))
 
 
+def test_refuse_plain_offset_of_source_that_the_client_has_created(
+    client: jovial.Client, table: str
+) -> None:
+    name = f"{table}-first"
+    client.create_collections(name, kind="source", retention_ms=600_000)
+    with client.open_lease("writer") as lease:
+        lease.open_writer(name).append([("new", "", 1, 1)], 5)
+        position = client.read(name, freshness="available").timestamp
+        assert [row.key for row in client.read(name, timestamp=position).rows] == [b"new"]
+        with pytest.raises(jovial.CompactedError):
+            client.read(name, timestamp=int(position))
+
+
 def test_refuse_plain_offset_of_replacement_that_the_client_has_created(
     cluster: Cluster, client: jovial.Client, table: str
 ) -> None:

@@ -168,7 +168,8 @@ def test_exclude_recreated_source_from_moved_hold(
 ) -> None:
     replaced, kept = f"{table}-replaced", f"{table}-kept"
     client.create_collections(replaced, kept, kind="source")
-    with client.hold(replaced, kept, timestamp=5) as hold:
+    versions = {name: client.describe_collection(name).history_version for name in (replaced, kept)}
+    with client.hold(replaced, kept, timestamp=jovial.Position(5, versions)) as hold:
         first_grant = hold._grant
         client.drop_collections(replaced)
         client.create_collections(replaced, kind="source")

@@ -55,7 +55,8 @@ def test_carry_history_version_of_offset(
 ) -> None:
     with client.open_lease("writer") as lease:
         lease.open_writer(source).append([("key", "", 3)], 10)
-    client.create_savepoint(source, source, ttl_ms=TTL_MS, timestamp=5)
+    offset = jovial.Position(5, {source: client.describe_collection(source).history_version})
+    client.create_savepoint(source, source, ttl_ms=TTL_MS, timestamp=offset)
     with jovial.Client(cluster.sessions) as successor:
         assert read_keys(successor, source, successor.get_savepoint(source).since) == [b"key"]
         with pytest.raises(jovial.CompactedError):

@@ -177,7 +177,8 @@ async fn refuse_listen_from_lost_offset() {
     writer.compare_and_append(Timestamp::MIN, Timestamp(5), Vec::new()).await.unwrap();
     kill_survivor(&mut fleet);
     writer.compare_and_append(Timestamp(5), Timestamp(10), Vec::new()).await.unwrap();
-    client.read(&[ReadTarget::all(&source)], ReadTime::At(Timestamp(9))).await.unwrap();
+    let lost = client.read(&[ReadTarget::all(&source)], ReadTime::Freshest).await.unwrap();
+    assert_eq!(lost.timestamp(), Timestamp(9));
     recover_from_survivor(&mut fleet, &["t/offsets"]);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
@@ -211,7 +212,9 @@ async fn refuse_times_that_lost_append_of_leading_source_answered_in_advance() {
     let rows = [jovial_client::Row { key: b"lost", value: b"", diff: 1 }].into_iter().collect();
     let lost_upper = client.get_timestamp().await.unwrap() + LEAD;
     writer.compare_and_append(kept_upper, lost_upper, vec![(kept_upper, rows)]).await.unwrap();
-    assert_eq!(read_keys(&client, &source, ReadTime::Freshest).await.unwrap(), ["lost"]);
+    let version = client.describe_collection(&source).await.unwrap().history_version;
+    let versioned = source.with_history_version(Some(version));
+    assert_eq!(read_keys(&client, &versioned, ReadTime::Freshest).await.unwrap(), ["lost"]);
     recover_from_survivor(&mut fleet, &["t/leading"]);
 
     // A gap is refused also after its times have passed.

@@ -196,6 +196,7 @@ async fn advance_only_to_a_time_that_a_source_cannot_skip() {
     let writer = lease.open_writer(&sources[0]).await.unwrap();
     writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
     let build_time = |offset| ReadTime::At(Timestamp(offset));
+    let sources = client.attach_history_versions(&sources, Timestamp(5)).await.unwrap();
     client.create_savepoint(NAME, &sources, build_time(5), TIMEOUT * 10).await.unwrap();
 
     let short_timeout_client = client.with_timeout(Duration::from_secs(1));

@@ -19,7 +19,6 @@ from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_reque
 from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
 from jovial._monitor import start_thread
-from jovial._offset_versions import OffsetVersions
 from jovial._savepoint import Savepoint, decode_savepoint
 from jovial._snapshot_cache import SnapshotCache
 from jovial._stream import OrderedStream
@@ -89,7 +88,6 @@ class Client:
         if tls_directory == "":
             raise InvalidError("tls_directory must be a directory or None, not empty")
         self._deferred_holds = DeferredHolds()
-        self._offset_versions = OffsetVersions()
         self._connection = Connection(
             addresses.split(",") if isinstance(addresses, str) else addresses,
             None if tls_directory is None else Path(tls_directory),
@@ -207,7 +205,6 @@ class Client:
         A source needs its history version at an offset or a future time. The `timestamp` of a hold
         or a snapshot has it. With a plain `int`, pass the `history_version` that came with it.
         """
-        timestamp = self._add_offset_versions(targets, timestamp, history_version)
         request = _create_read_request(targets, timestamp, freshness, history_version)
         pages = self._read_pages(request)
         return create_snapshot(pages[0], list(decode_rows(pages)))
@@ -224,7 +221,6 @@ class Client:
         The rows are complete only if the iteration ends without an error. It fails if no row is
         taken for about 20 s.
         """
-        timestamp = self._add_offset_versions(targets, timestamp, history_version)
         request = _create_read_request(targets, timestamp, freshness, history_version)
         row_count = checked_row_count = 0
 
@@ -261,7 +257,6 @@ class Client:
         A scan of one reads only its own rows. The call takes no hold, so hold `timestamp` first.
         """
         require_arguments(collection=collection, count=count)
-        timestamp = self._add_offset_versions([collection], timestamp)
         request = api.SplitSnapshotRequest(
             collection=collection,
             count=count,
@@ -291,7 +286,6 @@ class Client:
         """
         if history_version is None and isinstance(from_timestamp, ResumePoint):
             history_version = from_timestamp.history_version
-        from_timestamp = self._add_offset_versions(targets, from_timestamp, history_version)
         encoded_targets = [encode_target(target) for target in targets]
         request = api.ListenRequest(
             targets=encoded_targets,
@@ -309,15 +303,6 @@ class Client:
                 yielded_at = time.monotonic()
                 yield batch
                 hold.record_batch(batch.upper, yielded_at)
-
-    def _add_offset_versions(
-        self, targets: Iterable[Target | str], timestamp: int | None, given: int | None = None
-    ) -> int | None:
-        """Returns `timestamp` unchanged if the caller has `given` a history version."""
-        if given is not None:
-            return timestamp
-        names = (encode_target(target).collection for target in targets)
-        return self._offset_versions.add_versions(names, timestamp, self.describe_collection)
 
     def _receive_batches(self, request: api.ListenRequest) -> Generator[Batch, None, None]:
         history_version = request.history_version if request.HasField("history_version") else None
@@ -342,9 +327,7 @@ class Client:
         self, *collections: str, timestamp: int | None = None, freshness: Freshness = "latest"
     ) -> Hold:
         """Picks one timestamp that is readable in all of `collections`, and holds it."""
-        request = create_hold_request(
-            collections, self._add_offset_versions(collections, timestamp)
-        )
+        request = create_hold_request(collections, timestamp)
         request.MergeFrom(api.AcquireHoldRequest(freshness=f"FRESHNESS_{freshness.upper()}"))
         return Hold(self._connection, request)
 
@@ -357,7 +340,6 @@ class Client:
         freshness: Freshness = "latest",
     ) -> Savepoint:
         """Keeps `collections` readable from one timestamp, until a drop or `ttl_ms` has passed."""
-        timestamp = self._add_offset_versions(collections, timestamp)
         request = api.CreateSavepointRequest(
             name=name,
             collections=collections,
@@ -439,8 +421,6 @@ class Client:
             names=names, kind=f"COLLECTION_KIND_{kind.upper()}", retention_ms=retention_ms
         )
         self._connection.mutate(request, api.CreateCollectionsResponse)
-        for name in names if kind == "source" else ():
-            self._offset_versions.record_source(name)
 
     def drop_collections(
         self, *names: str, cascade: bool = False, force: bool = False

@@ -138,6 +138,9 @@ pub struct ReadTarget {
     pub history_version: Option<u64>,
     /// The read is refused as `Moved` unless the collection has this name version.
     pub name_version: u64,
+    /// The client has looked `history_version` up, so its caller may not keep it. A source is then
+    /// read only up to the present, unless it is closed: its last timestamp never passes.
+    pub is_version_implicit: bool,
 }
 
 /// The position of the last row that a page covered. The next page starts above it.

@@ -6,8 +6,11 @@
 //! partition serves those only to a request with the source's history version.
 //!
 //! A `Timestamp` does not say which history it came from, and its caller may have stored it earlier.
-//! So a handle supplies a version that its caller has not given only if it has observed the source,
-//! and the name has had no other history. Otherwise the observed version can only refuse a request.
+//! So a position that the caller gives carries only a version that the caller has given. A version
+//! that a handle has observed can only refuse a request.
+//!
+//! A call that picks its own position uses the current version *implicitly*. It then reveals no
+//! time that has yet to pass, since a successor would answer for that time without any version.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -34,8 +37,18 @@ pub(crate) struct HandleHistory {
     /// Set by the caller, or by the first position off the timeline. Every later request at a given
     /// position is checked against it, since that position may have become a past time.
     version: OnceLock<u64>,
-    /// Requests may carry `version`: the caller has given it, or it is the name's first history.
-    is_version_usable: AtomicBool,
+    origin: VersionOrigin,
+}
+
+/// Where the version of a handle comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum VersionOrigin {
+    /// No request carries it.
+    #[default]
+    Observed,
+    Given,
+    /// See `jovial_proto::read::ReadTarget::is_version_implicit`.
+    Implicit,
 }
 
 impl Collection {
@@ -50,12 +63,16 @@ impl Collection {
     /// collection. With `None`, the handle is like one that was just resolved.
     #[must_use]
     pub fn with_history_version(&self, history_version: Option<u64>) -> Self {
-        let has_history = self.kind() == CollectionKind::Source || history_version.is_some();
-        self.with_history(has_history.then(|| HandleHistory {
-            is_observed: AtomicBool::new(false),
-            version: history_version.map_or_else(OnceLock::new, OnceLock::from),
-            is_version_usable: AtomicBool::new(history_version.is_some()),
-        }))
+        match history_version {
+            Some(version) => self.with_version_from(VersionOrigin::Given, version),
+            None => self
+                .with_history((self.kind() == CollectionKind::Source).then(HandleHistory::default)),
+        }
+    }
+
+    fn with_version_from(&self, origin: VersionOrigin, version: u64) -> Self {
+        let is_observed = AtomicBool::new(false);
+        self.with_history(Some(HandleHistory { is_observed, version: version.into(), origin }))
     }
 
     /// Returns the one version that stands for those of `collections`: the exclusive or over the
@@ -95,7 +112,20 @@ impl Collection {
     }
 
     fn has_usable_version(&self) -> bool {
-        self.history().is_some_and(|history| history.is_version_usable.load(Ordering::Acquire))
+        self.history().is_some_and(|history| history.origin != VersionOrigin::Observed)
+    }
+
+    pub(super) fn has_implicit_version(&self) -> bool {
+        self.history().is_some_and(|history| history.origin == VersionOrigin::Implicit)
+    }
+
+    /// Returns a handle with the version of `description`, for a call that picks its own position.
+    fn with_current_version(&self, description: &CollectionDescription) -> Self {
+        let version = description.history_version;
+        match self.has_usable_version() && self.history_version() == Some(version) {
+            true => self.clone(),
+            false => self.with_version_from(VersionOrigin::Implicit, version),
+        }
     }
 
     fn is_unversioned_source(&self) -> bool {
@@ -104,16 +134,12 @@ impl Collection {
 
     /// Fails with `Compacted` if the handle has another version than `description`.
     fn check_history_version(&self, description: &CollectionDescription) -> Result<()> {
-        match self.history().zip(self.history_version()) {
-            Some((_, version)) if version != description.history_version => {
-                return Err(build_replaced_error(self, version));
+        match self.history_version() {
+            Some(version) if version != description.history_version => {
+                Err(build_replaced_error(self, version))
             }
-            Some((history, _)) if !description.is_replacement => {
-                history.is_version_usable.store(true, Ordering::Release)
-            }
-            _ => {}
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Returns a handle that has this one's version only if requests may carry it.
@@ -183,6 +209,61 @@ impl Client {
         let descriptions = self.describe_collections(collections).await?;
         let pairs = collections.iter().zip(descriptions);
         Ok(pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))).collect())
+    }
+
+    /// Returns `targets` with the current versions of `sources`, and the time of their latest rows
+    /// that a `Freshest` read should wait for.
+    async fn add_current_versions(
+        &self,
+        targets: &[ReadTarget],
+        sources: &[Collection],
+    ) -> Result<(Vec<ReadTarget>, Option<Timestamp>)> {
+        let descriptions = self.describe_collections(sources).await?;
+        let pairs = sources.iter().zip(&descriptions);
+        let current = Vec::from_iter(pairs.map(|(it, state)| it.with_current_version(state)));
+        let pairs = current.iter().zip(&descriptions);
+        let last_write = pairs.filter_map(|(it, state)| self.find_awaited_write(it, state)).max();
+        Ok((replace_handles(targets, &current), last_write))
+    }
+
+    /// Returns the last write of `source` if it is just ahead of the present, where its implicit
+    /// version hides it. A `Freshest` read waits for it, so that a writer that leads reads its own rows.
+    fn find_awaited_write(
+        &self,
+        source: &Collection,
+        state: &CollectionDescription,
+    ) -> Option<Timestamp> {
+        let limit = state.closed + MAX_UNVERSIONED_LEAD.min(self.timeout() / 2);
+        Some(state.last_write).filter(|last_write| {
+            source.has_implicit_version()
+                && state.upper < Timestamp::MAX
+                && (state.closed.next()..=limit).contains(last_write)
+        })
+    }
+
+    /// Like `describe_live_collections`, but each upper is the one that a read through its handle sees.
+    pub(super) async fn describe_readable_times(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Vec<CollectionDescription>> {
+        let mut descriptions = self.describe_live_collections(collections).await?;
+        for (source, state) in collections.iter().zip(&mut descriptions) {
+            if source.has_implicit_version() && state.upper < Timestamp::MAX {
+                let last = self.find_awaited_write(source, state).unwrap_or(state.closed);
+                state.upper = state.upper.min(last.next());
+            }
+        }
+        Ok(descriptions)
+    }
+
+    async fn wait_for_timestamp(&self, timestamp: Timestamp) -> Result<()> {
+        loop {
+            let present = self.get_timestamp().await?;
+            if present >= timestamp {
+                return Ok(());
+            }
+            tokio::time::sleep(timestamp.duration_since(present)).await;
+        }
     }
 
     /// Gives the current version to each handle that has none, and whose position is off the timeline.
@@ -359,12 +440,12 @@ impl Client {
                 Ok(replace_handles(targets, &unversioned))
             }
             (ReadTime::Freshest, None) => {
-                let current = self.fetch_versioned_handles(&list_sources(handles())).await?;
-                Ok(replace_handles(targets, &current))
+                self.choose_freshest_versions(targets, &list_sources(handles())).await
             }
             (ReadTime::Freshest, Some(_)) => {
                 self.check_positions(&positions).await?;
-                self.add_current_versions(targets).await
+                let sources = list_sources(handles().filter(|it| !it.has_usable_version()));
+                self.choose_freshest_versions(targets, &sources).await
             }
             (ReadTime::At(_) | ReadTime::Latest, _) => {
                 let handles = self.choose_usable_versions(&positions).await?;
@@ -377,10 +458,18 @@ impl Client {
         }
     }
 
-    async fn add_current_versions(&self, targets: &[ReadTarget]) -> Result<Vec<ReadTarget>> {
-        let handles = targets.iter().map(|target| &target.collection);
-        let sources = list_sources(handles.filter(|it| it.is_unversioned_source()));
-        Ok(replace_handles(targets, &self.fetch_versioned_handles(&sources).await?))
+    async fn choose_freshest_versions(
+        &self,
+        targets: &[ReadTarget],
+        sources: &[Collection],
+    ) -> Result<Vec<ReadTarget>> {
+        let (targets, last_write) = self.add_current_versions(targets, sources).await?;
+        // A table among the targets stops the read at the present anyway.
+        let has_table = targets.iter().any(|it| it.collection.kind() == CollectionKind::Table);
+        if let Some(last_write) = last_write.filter(|_| !has_table) {
+            self.wait_for_timestamp(last_write).await?;
+        }
+        Ok(targets)
     }
 
     /// Returns `targets` with the versions that each request of a listen must carry. `time` is that
@@ -394,8 +483,8 @@ impl Client {
     ) -> Result<Vec<ReadTarget>> {
         let handles = || targets.iter().map(|target| &target.collection);
         let ReadTime::At(timestamp) = time else {
-            let current = self.fetch_versioned_handles(&list_sources(handles())).await?;
-            return Ok(replace_handles(targets, &current));
+            let sources = list_sources(handles());
+            return Ok(self.add_current_versions(targets, &sources).await?.0);
         };
         if let Some(combined) = combined {
             return self.distribute_history_version(targets, combined).await;
@@ -412,8 +501,8 @@ impl Client {
             return Err(Error::new(ErrorKind::Compacted, message));
         }
         self.check_positions(&Vec::from_iter(sources.iter().map(|it| (it, timestamp)))).await?;
-        let pairs = sources.iter().zip(descriptions);
-        let current = pairs.map(|(it, state)| it.with_history_version(Some(state.history_version)));
+        let pairs = sources.iter().zip(&descriptions);
+        let current = pairs.map(|(it, state)| it.with_current_version(state));
         Ok(replace_handles(targets, &Vec::from_iter(current)))
     }
 }

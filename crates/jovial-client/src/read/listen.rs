@@ -71,7 +71,8 @@ pub struct ListenOptions {
     pub history_version: Option<u64>,
     /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
-    /// targets always does so. `false` by default.
+    /// targets always does so, and so does one whose caller gives no history version, until the source
+    /// is closed. `false` by default.
     pub stops_at_present: bool,
 }
 
@@ -207,8 +208,17 @@ impl Lease {
             }
             ListenStart::From(timestamp) => ReadTime::At(timestamp.previous()),
         };
+        let is_resumed = !matches!(start, ListenStart::Snapshot(_));
+        let choose_versions = || {
+            let combined = options.history_version;
+            Box::pin(client.choose_listen_versions(targets, time, is_resumed, combined))
+        };
+        // The freshest time of a source depends on whether its version is implicit.
+        let current =
+            if time == ReadTime::Freshest { Some(choose_versions().await?) } else { None };
+        let handles = list_collections(current.as_deref().unwrap_or(targets));
         let mut start_timestamp =
-            client.choose_timestamp(&collections, time, client.get_deadline()).await?;
+            client.choose_timestamp(&handles, time, client.get_deadline()).await?;
         let mut hold = None;
         // Not an `Exact` hold, which would wait for sources within the timeout. A listen has none.
         if options.is_held {
@@ -219,14 +229,10 @@ impl Lease {
             };
             hold = Some(held);
         }
-        let is_resumed = !matches!(start, ListenStart::Snapshot(_));
-        let targets = Box::pin(client.choose_listen_versions(
-            targets,
-            time,
-            is_resumed,
-            options.history_version,
-        ))
-        .await?;
+        let targets = match current {
+            Some(current) => current,
+            None => choose_versions().await?,
+        };
         collections.iter().for_each(Collection::mark_observed);
         let versioned = list_collections(&targets);
         versioned.iter().try_for_each(|it| it.check_name_since(start_timestamp))?;

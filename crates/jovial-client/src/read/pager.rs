@@ -105,6 +105,7 @@ impl Pager {
             range: target.range.clone(),
             shard: target.shard,
             history_version: target.collection.history_version(),
+            is_version_implicit: target.collection.has_implicit_version(),
             name_version: target.collection.get_name_version_at(past_timestamp),
         };
         let cursor = self.continuation.as_ref().map(|(_, cursor)| cursor.clone());

@@ -31,7 +31,7 @@ impl Client {
                 self.check_reachable(collections, timestamp).await.map(|()| timestamp)
             }
             ReadTime::Freshest if !collections.is_empty() => {
-                let descriptions = self.describe_live_collections(collections).await?;
+                let descriptions = self.describe_readable_times(collections).await?;
                 Ok(find_freshest_timestamp(collections, &descriptions))
             }
             ReadTime::Latest | ReadTime::Freshest => {
@@ -51,7 +51,7 @@ impl Client {
         if collections.is_empty() {
             return self.get_timestamp().await;
         }
-        let mut descriptions = self.describe_live_collections(collections).await?;
+        let mut descriptions = self.describe_readable_times(collections).await?;
         let timestamp = find_freshest_timestamp(collections, &descriptions);
         if !has_lagging_source(collections, &descriptions, timestamp) {
             return Ok(timestamp);
@@ -72,7 +72,7 @@ impl Client {
     ) -> Option<Timestamp> {
         loop {
             tokio::time::sleep(super::MAX_UNHELD_WAIT).await;
-            let descriptions = self.describe_live_collections(collections).await.ok()?;
+            let descriptions = self.describe_readable_times(collections).await.ok()?;
             let timestamp = find_freshest_timestamp(collections, &descriptions);
             if timestamp >= limit {
                 return None;

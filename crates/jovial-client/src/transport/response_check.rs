@@ -75,6 +75,7 @@ mod tests {
             shard: None,
             history_version: None,
             name_version: 0,
+            is_version_implicit: false,
         }];
         let request = Request::Data(DataRequest::Read(ReadRequest::new(
             GroupId(2),

@@ -48,8 +48,9 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
         let upper = if is_offset { Timestamp(10) } else { future };
         let time = ReadTime::At(upper.previous());
         let writer = load_source(&fixture, "old", upper).await;
-        assert_eq!(fixture.read_keys(writer.source(), time).await.unwrap(), ["old"]);
-        let old_version = writer.source().history_version().unwrap();
+        let old = fixture.attach_version(writer.source()).await;
+        assert_eq!(fixture.read_keys(&old, time).await.unwrap(), ["old"]);
+        let old_version = old.history_version().unwrap();
         let first = fixture.read_keys(&resolve_name(&fixture).await, time).await;
         assert_error_kind(first, ErrorKind::Compacted);
         drop_source(&fixture, writer).await;
@@ -83,8 +84,8 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
         let hold = fixture.lease.hold_timestamp(slice::from_ref(&holder), ReadTime::Freshest);
         let (timestamp, _hold) = hold.await.unwrap();
         assert_eq!(ReadTime::At(timestamp), time);
+        assert_eq!(holder.history_version(), Some(version));
         for handle in [reader, holder] {
-            assert_eq!(handle.history_version(), Some(version));
             assert_error_kind(fixture.read_keys(&handle, time).await, ErrorKind::Compacted);
             let versioned = handle.with_history_version(Some(version));
             assert_eq!(fixture.read_keys(&versioned, time).await.unwrap(), ["new"]);
@@ -118,7 +119,8 @@ async fn refuse_listen_after_zero_that_would_skip_rows() {
     let fixture = Fixture::start().await;
     let writer = load_source(&fixture, "zero", Timestamp(1)).await;
     writer.compare_and_append(Timestamp(1), Timestamp(5), Vec::new()).await.unwrap();
-    let receive = async |start| receive_first_batch(&fixture, writer.source(), start, None).await;
+    let source = fixture.attach_version(writer.source()).await;
+    let receive = async |start| receive_first_batch(&fixture, &source, start, None).await;
     assert_error_kind(receive(ListenStart::After(Timestamp::MIN)).await, ErrorKind::Invalid);
     assert_eq!(receive(ListenStart::resume_at(Timestamp(1))).await.unwrap().upper, Timestamp(5));
 }
@@ -174,8 +176,9 @@ async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
         let upper = get_timestamp().await + lead;
         let time = upper.previous();
         let writer = load_source(&fixture, "old", upper).await;
-        let first = fixture.read_keys(writer.source(), ReadTime::Freshest).await;
-        let version = writer.source().history_version();
+        let old = fixture.attach_version(writer.source()).await;
+        let first = fixture.read_keys(&old, ReadTime::Freshest).await;
+        let version = old.history_version();
         drop_source(&fixture, writer).await;
         let writer = load_source(&fixture, "new", upper).await;
         if get_timestamp().await < time {
@@ -195,7 +198,7 @@ async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
 async fn refuse_hold_after_the_drop_of_closed_source() {
     let fixture = Fixture::start().await;
     let writer = load_source(&fixture, "old", Timestamp::MAX).await;
-    let source = writer.source().clone();
+    let source = fixture.attach_version(writer.source()).await;
     let hold_at = async |timestamp| {
         fixture.lease.acquire_holds(&[(source.clone(), timestamp)], HoldMode::Exact).await
     };
@@ -319,21 +322,20 @@ async fn use_position(
 }
 
 #[tokio::test]
-async fn refuse_stored_offset_through_handle_that_has_watched_the_successor() {
+async fn refuse_stored_offset_through_handle_that_has_observed_the_source() {
     let (fixture, offset) = (Fixture::start().await, Timestamp(8));
-    let first_writer = load_source(&fixture, "old", Timestamp(10)).await;
-    for (index, source) in observe_source(&fixture, &first_writer).await.iter().enumerate() {
-        assert_eq!(use_position(&fixture, source, offset).await, [None; 7], "index={index}");
-    }
-    drop_source(&fixture, first_writer).await;
-    let writer = load_source(&fixture, "new", Timestamp(10)).await;
-    for (index, source) in observe_source(&fixture, &writer).await.iter().enumerate() {
-        let refusals = [Some(ErrorKind::Compacted); 7];
-        assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
-        let attached = fixture.client.attach_history_versions(slice::from_ref(source), offset);
-        let attached = attached.await.unwrap().remove(0);
-        assert_eq!(use_position(&fixture, &attached, offset).await, [None; 7], "index={index}");
-        assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
+    // The first history may follow that of another cluster.
+    for key in ["old", "new"] {
+        let writer = load_source(&fixture, key, Timestamp(10)).await;
+        for (index, source) in observe_source(&fixture, &writer).await.iter().enumerate() {
+            let refusals = [Some(ErrorKind::Compacted); 7];
+            assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
+            let attached = fixture.client.attach_history_versions(slice::from_ref(source), offset);
+            let attached = attached.await.unwrap().remove(0);
+            assert_eq!(use_position(&fixture, &attached, offset).await, [None; 7], "index={index}");
+            assert_eq!(use_position(&fixture, source, offset).await, refusals, "index={index}");
+        }
+        drop_source(&fixture, writer).await;
     }
 }
 
@@ -421,7 +423,8 @@ async fn answer_ahead_of_the_present_only_with_a_history_version() {
     let writer = load_source(&fixture, "key", Timestamp::MAX).await;
     let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
     let far = get_timestamp().await + 100 * TIMEOUT;
-    fixture.read_keys(writer.source(), ReadTime::At(far)).await.unwrap();
+    let versioned = fixture.attach_version(writer.source()).await;
+    fixture.read_keys(&versioned, ReadTime::At(far)).await.unwrap();
     let near = get_timestamp().await + Duration::from_secs(1);
     fixture.read_keys(&resolve_name(&fixture).await, ReadTime::At(near)).await.unwrap();
     assert!(get_timestamp().await >= near, "a read without a version did not wait for its time");
@@ -476,4 +479,55 @@ async fn resume_listen_on_several_sources_until_one_is_replaced() {
     drop_source(&fixture, writer).await;
     load_source(&fixture, "new", Timestamp(10)).await;
     assert_error_kind(start_listen(&names, start, version).await, ErrorKind::Compacted);
+}
+
+#[tokio::test]
+async fn reveal_no_future_time_unless_the_caller_gives_the_version() {
+    let fixture = Fixture::start().await;
+    let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+    let upper = get_timestamp().await + 100 * TIMEOUT;
+    let writer = load_source(&fixture, "future", upper).await;
+    let other = fixture.create(CollectionSpec::source("b/other")).await;
+    let other_writer = fixture.lease.open_writer(&other).await.unwrap();
+    other_writer.compare_and_append(Timestamp::MIN, upper, Vec::new()).await.unwrap();
+    let (source, start) = (writer.source(), ListenStart::Snapshot(ReadTime::Freshest));
+    let targets = [source, &other].map(ReadTarget::all);
+    for targets in [&targets[..1], &targets] {
+        let snapshot = fixture.client.read(targets, ReadTime::Freshest).await.unwrap();
+        assert!(snapshot.timestamp() <= get_timestamp().await && snapshot.rows(0).count() == 0);
+        let after = snapshot.timestamp();
+        let scan = fixture.client.scan_updates(targets, after, ReadTime::Freshest).await.unwrap();
+        assert!(scan.timestamp() <= get_timestamp().await);
+        let mut listen = fixture.lease.listen(targets, start).await.unwrap();
+        for _ in 0..3 {
+            let batch = within_timeout(listen.next_batch()).await.unwrap();
+            assert!(batch.upper.previous() <= get_timestamp().await, "upper={}", batch.upper);
+        }
+    }
+    let versioned = fixture.attach_version(source).await;
+    assert_eq!(fixture.read_keys(&versioned, ReadTime::Freshest).await.unwrap(), ["future"]);
+    assert_eq!(receive_first_batch(&fixture, &versioned, start, None).await.unwrap().upper, upper);
+
+    // The last timestamp of a closed source never passes.
+    let mut listen = fixture.lease.listen(&targets[..1], start).await.unwrap();
+    writer.compare_and_append(upper, Timestamp::MAX, Vec::new()).await.unwrap();
+    within_timeout(async { while listen.next_batch().await.unwrap().upper < Timestamp::MAX {} })
+        .await;
+}
+
+#[tokio::test]
+async fn refuse_precondition_on_freshest_read_of_leading_source_in_its_successor() {
+    let fixture = Fixture::start().await;
+    let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+    let writer = load_source(&fixture, "old", get_timestamp().await + Duration::from_secs(2)).await;
+    let targets = [ReadTarget::all(writer.source())];
+    let snapshot = fixture.client.read(&targets, ReadTime::Freshest).await.unwrap();
+    assert_eq!(snapshot.rows(0).count(), 1, "a writer that leads does not read its own row");
+    drop_source(&fixture, writer).await;
+    let (table, timestamp) = (fixture.create_table(NAME).await, snapshot.timestamp());
+    wait_until("the time to pass", async || get_timestamp().await > timestamp).await;
+    let mut transaction = fixture.lease.begin_transaction();
+    transaction.require_unchanged(&table, KeyRange::single(b"old".to_vec()), timestamp);
+    transaction.write(&table, b"old", b"", -1);
+    assert_error_kind(transaction.commit().await, ErrorKind::Conflict);
 }

@@ -29,6 +29,7 @@ async fn append_one_row_at_each_of_many_timestamps() {
     }
     writer.compare_and_append(Timestamp(1), Timestamp(UPPER), updates.clone()).await.unwrap();
 
+    let source = &fixture.attach_version(source).await;
     let (targets, last) = ([ReadTarget::all(source)], ReadTime::At(Timestamp(UPPER - 1)));
     let mut scan = fixture.client.scan_updates(&targets, Timestamp::MIN, last).await.unwrap();
     for expected in updates {

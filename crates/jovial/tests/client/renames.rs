@@ -153,7 +153,7 @@ async fn fence_the_writers_of_swapped_sources_that_are_ahead() {
         let mut batch = writer.begin_append();
         batch.write(Timestamp(1), name.as_bytes(), b"", 1);
         batch.compare_and_append(Timestamp::MIN, ahead.next()).await.unwrap();
-        sources.push(source);
+        sources.push(fixture.attach_version(&source).await);
         writers.push(writer);
     }
     assert_eq!(fixture.read_keys(&sources[0], ReadTime::At(ahead)).await.unwrap(), ["t/a"]);

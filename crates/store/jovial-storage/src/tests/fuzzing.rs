@@ -96,6 +96,7 @@ fn use_engine(mut node: TestEngine) {
             shard: None,
             history_version: None,
             name_version: 0,
+            is_version_implicit: false,
         });
         for query in [query_table(TABLE), query] {
             let updates = Query { updates_after: Some(Timestamp(7)), ..query.clone() };

@@ -155,6 +155,7 @@ fn seek_to_each_key_within_large_timestamps() {
         shard: None,
         history_version: None,
         name_version: 0,
+        is_version_implicit: false,
     });
     let (row_count, read_bytes) = measure_update_read(&node, targets.into());
     assert_eq!(row_count, 6);

@@ -133,6 +133,7 @@ impl Simulation {
                 shard,
                 history_version: None,
                 name_version: 0,
+                is_version_implicit: false,
             });
         }
         let sinces = query.targets.iter().map(|target| self.model.get_since(target.collection).0);

@@ -64,7 +64,10 @@ impl<'a> Window<'a> {
                     let last = state.dropped_at.filter(|_| query.options.is_listen);
                     let end = last.map_or(Timestamp::MAX, Timestamp::next);
                     source_upper = source_upper.min(state.source_upper).min(end);
-                    if target.history_version.is_none() {
+                    if target.history_version.is_none()
+                        || (target.is_version_implicit
+                            && may_reveal_future(state, query, revealed_closed))
+                    {
                         revealed_upper = revealed_upper.min(revealed_closed.next());
                     }
                 }
@@ -144,6 +147,14 @@ impl<'a> Window<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns whether a read of `source` beyond `present` could return a timestamp that will pass.
+/// The last one of a closed source does not, but a listen also returns those of its rows.
+fn may_reveal_future(source: &Collection, query: &Query, present: Timestamp) -> bool {
+    let near_future = present.next()..=present + MAX_UNVERSIONED_LEAD;
+    source.source_upper < Timestamp::MAX
+        || (query.options.is_listen && near_future.contains(&source.last_write))
 }
 
 /// Returns `compacted` unless `version` is that of the collection, or is absent where the timeline
