@@ -25,12 +25,14 @@ they go on. Views are refused like any source, since their uppers fall too.
 **Cost.** Every recovery of a partition needs `recover accept`. Until then, a call that describes many collections fails if one is refused, as the
 console's list of frontiers does. The three old rules remain, in `losses/version_3.rs`, only so that 0.5.0's log entries replay.
 
-**Model.** `forced_recovery` finds a counterexample of at most four steps without each part. Its first property was too strong: a table that moves after
-a shared commit, and then loses every later copy, lacks its part of a commit that no rebuilt partition took part in. That table is refused or dropped, but
-its partner is exact and is served. Naming the partner would need a record of commits by table, where there is one by partition.
+**Model.** `forced_recovery` finds a counterexample of at most four steps without each part. Its atomicity holds only without moves: a table that moves after
+a shared commit, and then loses every later copy, lacks its part of a commit that no rebuilt partition took part in. `bugs/partner-of-lost-table-is-unnamed.md` has the rule for that.
 
-**Simulator.** Its recoveries rebuild every partition, so they refuse everything. It checks that, and then accepts the tables without a shared commit
-and compares those. A frozen copy in an intact partition has a unit test.
+**Simulator.** The profile `recovery` rebuilds every partition, so it refuses everything, and hid every bug of the tables on intact disks. `partial-recovery` has nine nodes,
+rebuilds one cell and perhaps the catalog, and gives each intact table a single transaction, since any second one would get it named. Four planted bugs check it.
+
+**What was unfinished.** Evidence on intact disks covered only finished commits. Whatever an intact partition has begun with the rebuilt one may have been finished
+there and shown to clients: a move, a transaction or a swap. So recording a loss refuses the collections of all three, in `losses/unfinished.rs`.
 
 **A read replica as the survivor.** `recover quorum` takes the longest intact log, which can be a read replica's. A review suspected that, and it is right as it is: a read replica
 logs the same entries as a voter, so preferring a voter would lose more. `rebuild_the_voters_from_a_read_replica` forces one with and without a remaining voter, also after the catalog
@@ -50,16 +52,32 @@ acknowledged one. With correct clocks, 12 restarts of all nodes put the timeline
 
 Restarts need no question, because they [add no lead](initial-timestamp.md).
 
-`init --from-backup` asks only when it has evidence: a clock that is before the backup's leaves the time since the backup unknown, so it then requires
-`--min-timestamp`. **A step that began after the backup and was undone remains open,** with the expected failure `commit_on_other_machines_above_a_clock_step_that_followed_the_backup`.
-The backup and the clocks are the same with and without such a step, so no rule on them can refuse one case alone.
+The question first asked whether clocks had been set back, and for the latest time that they had shown. Neither was sufficient: `bugs/recover-question-misses-lead.md`.
+
+Release 0.6.0's `init --from-backup` asked only if its clock was before the backup's. The backup and the clocks are the same with and without a step that
+began after the backup and was undone, so no rule on them can refuse one case alone.
 
 | Option | Verdict |
 |---|---|
-| Always require `--trust-clocks` or `--min-timestamp`, also in a restore into a plain `init` | The only sound one. It breaks every restore procedure written for 0.5.0, at the moment of a disaster, so it was not made the default |
+| Always require `--trust-clocks` or `--min-timestamp` | Sound, but it fails a restore on the same machines, whose markers have the answer |
+| **Require them unless the markers of a majority of the old timeline's replicas are present** | Chosen. A restore script for new machines needs one more flag |
+| Require them in a restore into a plain `init` too | That cluster already runs, so no answer can raise its past timestamps, and most such restores are copies that replace nothing |
 | Ask only on a terminal | Scripts keep the wrong answer |
 | A larger margin | No margin bounds a step, and every successor would lead its clocks by it |
 | A history version on every read of a table at a timestamp | Refuses the repeated reads, but a later commit is still below an acknowledged one |
+
+## What no recovery can know
+
+Take two runs. In the first, two voters acknowledge a write that the third has not received, and both then reboot from images taken just before it.
+In the second, both lose power at the time of those images, and the write is never sent. Every disk, marker and clock is equal afterwards, and the second run is a
+tolerated fault, after which the group must serve. So it serves in the first too, without the write. One wiped disk beside one such image, a disk that reports a false sync, a machine
+that returns with its memory and a vouch for an image each have such a twin. Only a record outside the group could tell them apart, and that is one more voter.
+
+Whatever leaves a difference is used: a marker that outlives the disk, a third voter with the entry, and a node or a partition that has seen a later catalog.
+
+Likewise, a survivor has the same log whether or not the lost majority acknowledged more, or replaced its last entries. No recovery can return those writes or tell
+which of its own were refused, so it names the collections, and the operator compares them with the clients' records. A recovery under release 0.4.0 or earlier recorded
+neither its interval nor the partitions of a commit, so no upgrade can find a transaction that it split.
 
 ## A restore beside live tables
 

@@ -54,9 +54,9 @@ A leader now stops waiting once its clock has reached the raised ceiling.
 If most clocks were an hour ahead for a moment, the timeline stays about an hour ahead. A successor on other machines has the same disks, clocks and backup whether that happened or not.
 So no rule on its inputs is right in both cases, unless it asks every user or delays every cluster without bound. Nor can the old cluster decline to follow: after an outage, a step looks like elapsed time.
 
-On the same machines, `init` starts above the markers' bounds, which is exact for any lead if a majority of the old replicas' machines is reused without a reboot.
-`init --from-backup` keeps a lead that the backup shows, and asks if its clock is before the backup's. Elsewhere `--min-timestamp` is the remedy. The expected failures are
-`commit_on_other_machines_above_clocks_that_were_ahead` and `commit_on_other_machines_above_a_clock_step_that_followed_the_backup`.
+On the same machines, `init` starts above the markers, which is exact for any lead if it lists a node that ran until the end, and whose machine has not rebooted.
+Elsewhere [`init --from-backup` asks](forced-recovery.md#the-lost-timestamps). A plain `init` states that the cluster replaces none, and has `--min-timestamp` if it does.
+The expected failure is `commit_on_other_machines_above_clocks_that_were_ahead`.
 
 ## Rejected options
 
@@ -66,6 +66,5 @@ On the same machines, `init` starts above the markers' bounds, which is exact fo
 | Wait 60 s in `init` | The first command that a user runs takes a minute |
 | Wait before every jump to the ceiling, without the marker | Every crash of all processes stalls commits for 11 s. This was first taken for the price of having no lead, since the marker was seen only as a hint for `init` |
 | Shrink the ceiling's margin | It is a lease duration plus 1 s, so that commits survive an outage of the authority |
-| Require `--trust-clocks` or `--min-timestamp` in `init --from-backup` | Sound, as in `recover quorum`, but it fails every existing restore script during a disaster, and a restore also works after a plain `init` |
-| Require that in every `init` | It breaks every script, and asks a first user about a cluster that never existed |
+| Require `--trust-clocks` or `--min-timestamp` in every `init` | It breaks every script, and asks a first user about a cluster that never existed |
 | Send the cluster's id with every timestamp | A stored plain timestamp would have to be refused, and a later commit would still be below an acknowledged one |

@@ -45,12 +45,13 @@ every partition has a leader, which `jovial recover quorum` requires anyway.
 A collection that no partition has is dropped, with an event. So is one whose finished import a partition's own recovery lost,
 because the origin has deleted its copy by then. An empty collection under the old name would be a wrong answer.
 
-Not covered:
+Three cases were open at first:
 
-- Partitions that the lost entries had added are unknown to the recovered catalog, which does not ask them.
-- `jovial recover vouch` can lose entries without a forced term. The catalog notices only if a node or a partition reports a
-  higher version than its own.
-- If the catalog lost a move and a later drop, and the origin had not yet deleted its frozen copy, that copy is adopted.
+| Case | Now |
+|---|---|
+| The lost entries had added partitions | The catalog adopts the newest topology of any node, and asks them too: `bugs/recover-ignores-added-nodes.md` |
+| The catalog lost a move and a later drop, and the origin still has its frozen copy | The destination reports the deletion: `bugs/recover-revives-dropped-collection.md`. If it has lost that too, the copy is refused until it is accepted |
+| `jovial recover vouch` loses entries without a forced term | A vouched catalog compares itself with the partitions, as a forced one does. A vouch for a partition's disk image [cannot be detected](forced-recovery.md#what-no-recovery-can-know) |
 
 ## A survivor that was a stale leader
 

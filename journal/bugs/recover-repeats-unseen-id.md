@@ -22,7 +22,10 @@ differed only by that clock, and node ids did not use it.
 
 **Cost.** If a replica of the catalog stops during `recover quorum`, creations and new nodes wait until it runs or is replaced.
 
-**Limit.** A skip is finite. It does not cover 10,000,000 creations that the survivor and every remaining partition missed.
+**Limit.** A skip is finite. It does not cover 10,000,000 creations that the survivor and every remaining partition missed. Nor does it cover a second recovery from a disk image
+that precedes the first, once every disk that saw the first is lost: the two then differ only by the clock, so ids repeat if over 4 a second were issued in between.
+32 bits have no room for a faster clock, and a random skip would replace a guarantee with a probability. Wider ids would end it, and change every format. The expected failure is
+`issue_other_ids_in_a_recovery_from_an_image_that_precedes_an_earlier_one`.
 
 **Tests.** `reissue_no_id_that_only_the_lost_disks_saw` now runs on three replicas, since the fix refuses the first creation instead of skipping it. Also
 `reissue_no_id_that_followed_a_vouch_which_the_survivor_missed` and `reissue_no_sequence_number_of_a_lost_event`.

@@ -886,7 +886,7 @@ fn replace_cluster(mut cluster: TestCluster, backup: &str) -> TestCluster {
         std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
         cluster.nodes[index].restart().unwrap();
     }
-    cluster.run(&["init", "--from-backup", backup]);
+    cluster.run(&["init", "--from-backup", backup, "--trust-clocks"]);
     cluster
 }
 

@@ -45,7 +45,7 @@ fn commit_above_a_clock_step_that_followed_the_backup() {
     let backup = cluster.directory().join("backup").display().to_string();
     cluster.run(&["backup", &backup]);
     let lost_timestamp = commit_ahead_of_the_clocks(&mut cluster);
-    replace_cluster(&mut cluster, &["--from-backup", &backup]);
+    replace_cluster(&mut cluster, &["--from-backup", &backup, "--trust-clocks"]);
     assert!(create_table_and_commit(&cluster) > lost_timestamp);
 }
 
@@ -101,14 +101,19 @@ fn commit_on_other_machines_above_clocks_that_were_ahead() {
     assert!(new > old, "the new cluster repeats timestamps: old={old}, new={new}");
 }
 
-/// An open bug: see `journal/initial-timestamp.md`.
 #[test]
-#[should_panic(expected = "the new cluster repeats timestamps")]
-fn commit_on_other_machines_above_a_clock_step_that_followed_the_backup() {
-    let (mut cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+fn ask_about_the_clocks_before_a_restore_on_other_machines() {
+    let (mut old, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     let backup = directory.path().join("backup").display().to_string();
-    cluster.run(&["backup", &backup]);
-    let old = commit_ahead_of_the_clocks(&mut cluster);
-    let new = commit_on_other_machines(cluster, &["--from-backup", &backup]);
-    assert!(new > old, "the new cluster repeats timestamps: old={old}, new={new}");
+    old.run(&["backup", &backup]);
+    let lost_timestamp = commit_ahead_of_the_clocks(&mut old);
+    drop(old);
+    let mut new = TestCluster::prepare(1, |_| {});
+    new.spawn_nodes(|_| Vec::new()).unwrap();
+    let message =
+        new.run_with_input(&["init", "--from-backup", &backup], "").expect_error("invalid");
+    assert!(message.contains("--trust-clocks"), "{message}");
+    let bound = new.get_node_status(0).unwrap().wall_clock.0 + HOUR_MICROS;
+    new.run(&["init", "--from-backup", &backup, "--min-timestamp", &bound.to_string()]);
+    assert!(create_table_and_commit(&new) > lost_timestamp);
 }

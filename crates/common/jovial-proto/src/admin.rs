@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::activity::{ActivityListing, ActivityQuery};
 use crate::control::{Bootstrap, NodeAddress};
 
+/// Ends the message of the event by which the catalog drops what a forced recovery has lost.
+pub const LOST_COLLECTIONS_SUFFIX: &str = "which no partition has after a forced recovery";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Returns `Pong`.
@@ -79,6 +82,17 @@ pub struct LostInterval {
     pub end: Timestamp,
 }
 
+impl LostInterval {
+    /// Stands for all commits below `end` of an unknown table that had moved, in any partition.
+    pub fn of_moved_table(end: Timestamp) -> Self {
+        Self { partition: GroupId::CATALOG, start: Timestamp::MIN, end }
+    }
+
+    pub fn is_of_moved_table(&self) -> bool {
+        self.partition == GroupId::CATALOG
+    }
+}
+
 /// A step by which the operator's command refuses what forced recoveries cannot vouch for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LossUpdate {
@@ -114,7 +128,7 @@ pub struct RefusalSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartitionLosses {
     pub partition: GroupId,
-    /// Its own, from the oldest to the latest.
+    /// Its own, from the oldest to the latest, and then those of moved tables that it has recorded.
     pub intervals: Vec<LostInterval>,
     /// Its own, for the intervals of the request.
     pub refused: Vec<RefusedCollection>,
@@ -191,6 +205,20 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// `replicas` is complete. It is not while the node starts, or if a plane did not answer.
     pub has_listed_replicas: bool,
+    /// It outlives the data directory, so a blank node may have one of an earlier cluster.
+    pub timeline_sample: Option<TimelineSample>,
+}
+
+/// The last time that a process at one address has seen on a running timeline, since its machine started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineSample {
+    pub cluster_id: u64,
+    pub timestamp: Timestamp,
+    /// The time since then, by a clock that is never set.
+    pub age: Duration,
+    pub generation: u64,
+    /// The number of replicas that publish a value in `generation`, or 0 if the node was not one.
+    pub majority: u64,
 }
 
 /// A group as its replica on this node sees it.

@@ -458,7 +458,7 @@ async fn restore_idempotency_keys_and_sources_off_the_timeline_into_a_successor(
     cluster.nodes[0].kill();
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     cluster.nodes[0].restart().unwrap();
-    cluster.run(&["init", "--from-backup", &location]);
+    cluster.run(&["init", "--from-backup", &location, "--trust-clocks"]);
     cluster.run(&["restore", &location]);
     let read = &cluster.run(&["read", "t/_idempotency"])[0];
     let margin_micros = 5_000_000;

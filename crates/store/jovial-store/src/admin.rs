@@ -135,6 +135,7 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         certificate_validity: node.seed_client.security.get_remaining_validity(),
         counters: node.counters.read(),
         latencies: node.counters.read_latencies(),
+        timeline_sample: node.timestamp_marker.get_sample(),
         ..NodeStatus::default()
     };
     if let Some(member) = node.member.get() {

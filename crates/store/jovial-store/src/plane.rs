@@ -59,8 +59,10 @@ impl HostedPlane for DataPlane {
     }
 
     fn finish_batch(&self, member: &Member) {
-        member.batching.measure_load(member.clock.read_monotonic());
-        let result = member.timestamp_marker.record_replica(self.link().timeline());
+        let (now, cluster_id) = (member.clock.read(), member.dialer.cluster_id);
+        member.batching.measure_load(now.monotonic);
+        let result =
+            member.timestamp_marker.record_timeline(now, cluster_id, self.link().timeline());
         result.expect("the timestamp marker is allocated, so overwriting it succeeds");
     }
 }

@@ -6,23 +6,43 @@
 //!
 //! The bound is followed by the identity of the log whose processes it all covers. A log keeps its identity
 //! only while the sync marker vouches for it, so none of them ran in another boot or on another machine.
+//!
+//! Then comes a sample of the timeline, which every node takes, and which the machine's uptime dates.
+//! It shows a lead that the timeline may have kept after this node stopped.
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use jovial_core::Now;
 use jovial_core::timeline::{TimelineClient, ValueBound};
+use jovial_proto::admin::TimelineSample;
 use jovial_types::Timestamp;
 use nix::fcntl::OFlag;
+use nix::time::ClockId;
 use parking_lot::Mutex;
 
 const LOG_IDENTITY_OFFSET: u64 = 8;
+const SAMPLE_OFFSET: u64 = 16;
+const FIELD_COUNT: usize = 7;
+/// How far the timeline advances between two samples.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns the time since the machine started, which no process can set.
+fn read_uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock").into()
+}
 
 struct State {
     bound: ValueBound,
     /// The file's until `bind_log`, and then that of the open log.
     log_identity: u64,
+    /// Its timestamp is 0 if there is none, and its age is unused.
+    sample: TimelineSample,
+    /// The uptime at which `sample` was taken.
+    sampled_at: Duration,
 }
 
 pub struct TimestampMarker {
@@ -43,20 +63,32 @@ impl TimestampMarker {
             let file = options.custom_flags(OFlag::O_NOFOLLOW.bits()).open(&path)?;
             ensure!(file.metadata()?.uid() == user_id, "it belongs to another user");
             // A new file leaves the bytes 0.
-            let mut bytes = [0; 16];
+            let mut bytes = [0; 8 * FIELD_COUNT];
             file.read_at(&mut bytes, 0)?;
             // A full file system then fails the start, and not a later write.
             file.write_all_at(&bytes, 0)?;
-            let [timestamp, log_identity] =
-                [0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-            let bound = ValueBound { timestamp: Timestamp(timestamp), is_complete: false };
-            Ok(Self { file, state: Mutex::new(State { bound, log_identity }) })
+            let [bound, log_identity, cluster_id, timestamp, generation, majority, uptime] =
+                std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+            let bound = ValueBound { timestamp: Timestamp(bound), is_complete: false };
+            let (timestamp, age) = (Timestamp(timestamp), Duration::ZERO);
+            let sample = TimelineSample { cluster_id, timestamp, age, generation, majority };
+            let sampled_at = Duration::from_micros(uptime);
+            Ok(Self { file, state: Mutex::new(State { bound, log_identity, sample, sampled_at }) })
         };
         open().with_context(|| format!("cannot open the timestamp marker {}", path.display()))
     }
 
+    /// Returns a timestamp above which a new cluster must start. A timeline that is ahead of its
+    /// clocks runs at 90%, and may have done so since the sample.
     pub fn get_bound(&self) -> Timestamp {
-        self.state.lock().bound.timestamp
+        let continued = self.get_sample().map(|it| it.timestamp + (it.age - it.age / 10));
+        self.state.lock().bound.timestamp.max(continued.unwrap_or_default())
+    }
+
+    pub fn get_sample(&self) -> Option<TimelineSample> {
+        let state = self.state.lock();
+        let age = read_uptime().checked_sub(state.sampled_at)?;
+        (state.sample.timestamp > Timestamp::MIN).then_some(TimelineSample { age, ..state.sample })
     }
 
     /// Returns the bound on the earlier processes of the node whose open log has `log_identity`.
@@ -67,9 +99,49 @@ impl TimestampMarker {
         state.bound
     }
 
-    /// Covers the value of the replica in `timeline`, before that is reported.
-    pub fn record_replica(&self, timeline: &TimelineClient) -> std::io::Result<()> {
-        self.update_bound(|bound| timeline.raise_bound(bound))
+    /// Covers the value of the replica in `timeline`, before that is reported, and samples the time.
+    pub fn record_timeline(
+        &self,
+        now: Now,
+        cluster_id: u64,
+        timeline: &TimelineClient,
+    ) -> std::io::Result<()> {
+        self.update_bound(|bound| timeline.raise_bound(bound))?;
+        if !timeline.is_synchronized() {
+            return Ok(());
+        }
+        self.update_sample(TimelineSample {
+            cluster_id,
+            timestamp: timeline.current_timestamp(now),
+            age: Duration::ZERO,
+            generation: timeline.get_generation(),
+            majority: timeline.describe_replica().map_or(0, |(_, majority)| majority as u64),
+        })
+    }
+
+    /// A timeline that has stopped at its ceiling keeps its last sample, which then ages.
+    fn update_sample(&self, sample: TimelineSample) -> std::io::Result<()> {
+        let mut state = self.state.lock();
+        let (previous, TimelineSample { cluster_id, timestamp, generation, majority, .. }) =
+            (state.sample, sample);
+        if (cluster_id, generation) == (previous.cluster_id, previous.generation)
+            && timestamp < previous.timestamp + SAMPLE_INTERVAL
+        {
+            return Ok(());
+        }
+        if cluster_id != previous.cluster_id && timestamp < previous.timestamp {
+            tracing::error!(
+                %timestamp,
+                earlier_timestamp = %previous.timestamp,
+                earlier_cluster_id = previous.cluster_id,
+                "this cluster repeats the timestamps of one that ran at this address. If it replaces \
+                 that one, create it again with `jovial init --min-timestamp`"
+            );
+        }
+        (state.sample, state.sampled_at) = (sample, read_uptime());
+        let uptime = state.sampled_at.as_micros() as u64;
+        let fields = [cluster_id, timestamp.0, generation, majority, uptime].map(u64::to_le_bytes);
+        self.file.write_all_at(fields.as_flattened(), SAMPLE_OFFSET)
     }
 
     fn update_bound(&self, update: impl FnOnce(ValueBound) -> ValueBound) -> std::io::Result<()> {
@@ -104,5 +176,21 @@ mod tests {
         let expected = ValueBound { timestamp: Timestamp(5_000_000), is_complete: false };
         assert_eq!(open_marker("store-1:7400").bind_log(2), expected);
         assert_eq!(open_marker("store-2:7400").get_bound(), Timestamp(0));
+    }
+
+    #[test]
+    fn continue_from_the_last_sample_of_a_running_timeline() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_marker = || TimestampMarker::open(directory.path(), "store-1:7400").unwrap();
+        assert_eq!(open_marker().get_sample(), None);
+        let timestamp = Timestamp(5_000_000);
+        let expected = TimelineSample { cluster_id: 7, timestamp, majority: 2, ..<_>::default() };
+        open_marker().update_sample(expected).unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+        let stalled = TimelineSample { timestamp: timestamp.next(), ..expected };
+        open_marker().update_sample(stalled).unwrap();
+        let sample = open_marker().get_sample().unwrap();
+        assert_eq!(TimelineSample { age: Duration::ZERO, ..sample }, expected);
+        assert!(open_marker().get_bound() >= timestamp + Duration::from_millis(9));
     }
 }

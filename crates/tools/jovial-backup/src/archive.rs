@@ -230,6 +230,11 @@ fn get_part_path(directory: &Path, part: usize) -> PathBuf {
 }
 
 impl Backup {
+    /// Returns the cluster that the backup came from, unless its format has no record of it.
+    pub fn cluster_id(&self) -> Option<u64> {
+        self.manifest.cluster_id
+    }
+
     /// Reads and checks the manifest.
     pub async fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(MANIFEST_NAME);

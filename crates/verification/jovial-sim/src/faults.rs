@@ -14,7 +14,7 @@ use jovial_core::storage::{DiskLevel, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
-pub use self::disks::force_recovery;
+pub use self::disks::{force_recovery, read_median_clock};
 use crate::connection::ConnectionFilter;
 use crate::network::{Cut, CutMode, MessageClass, MessageStall};
 use crate::node::{Disk, Node};

@@ -132,6 +132,9 @@ impl World {
         let losses = self.list_losses(&[])?;
         let intervals = Vec::from_iter(losses.into_iter().flat_map(|it| it.intervals));
         self.update_losses(&LossUpdate::Record(intervals.clone()))?;
+        // A partition may have concluded from them that a moved table is lost.
+        let mut listed = self.list_losses(&[])?.into_iter().flat_map(|it| it.intervals);
+        listed.all(|it| intervals.contains(&it)).then_some(())?;
         let get_leader_version = |(id, node): (&NodeId, &mut Node)| {
             let stats = node.get_control_plane()?.get_stats();
             let is_led = |it: &GroupStatus| (it.group, it.leader) == (GroupId::CATALOG, Some(*id));

@@ -113,7 +113,10 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
         CURRENT_SEED.set(Some(seed));
         let run_once = || {
             run_modified_seed(seed, options.selection, |scenario| {
-                if !matches!(scenario.profile, Profile::Recovery | Profile::Burst) {
+                if !matches!(
+                    scenario.profile,
+                    Profile::Recovery | Profile::PartialRecovery | Profile::Burst
+                ) {
                     scenario.node_count = options.node_count.unwrap_or(scenario.node_count);
                 }
                 scenario.has_large_commits = options.large_commits;

@@ -680,7 +680,10 @@ impl Node {
             Output::Storage { group, command } => {
                 // A source's writer may append into the interval that a recovery has lost, which
                 // stays unreadable. That profile compares the clients' answers instead.
-                let is_checked = environment.scenario.profile != Profile::Recovery;
+                let is_checked = !matches!(
+                    environment.scenario.profile,
+                    Profile::Recovery | Profile::PartialRecovery
+                );
                 let invariants = &mut environment.invariants;
                 process.engine.execute(group, command, |id, timestamp, rows| {
                     if is_checked {

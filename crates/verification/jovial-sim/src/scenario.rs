@@ -22,6 +22,9 @@ pub enum Profile {
     Replica,
     /// Three nodes, of which two lose their disks. An operator forces every group onto the third.
     Recovery,
+    /// Nine nodes, of which one cell loses two disks, and perhaps the catalog its majority. An operator
+    /// forces only those groups. No seed selects it.
+    PartialRecovery,
     /// Six to ten nodes, each the only gateway of a client. One node is killed or removed.
     LostNode,
     /// Three nodes that are limited by their CPU, no faults, and a burst of load. No seed selects it.
@@ -169,10 +172,12 @@ impl Scenario {
             _ => Profile::Store,
         };
         let profile = selection.profile.unwrap_or(drawn_profile);
-        let is_single_fault = matches!(profile, Profile::SingleFault | Profile::LostNode);
+        let is_single_fault =
+            matches!(profile, Profile::SingleFault | Profile::LostNode | Profile::PartialRecovery);
         let candidates = match profile {
             Profile::SingleFault => Fault::OF_ONE_NODE,
             Profile::Recovery => Fault::OF_TIMING,
+            Profile::PartialRecovery => &[Fault::LossyNetwork, Fault::ResetClients],
             Profile::LostNode | Profile::Burst => &[Fault::StepClock, Fault::ResetClients],
             Profile::Failover => &[Fault::Crash, Fault::Pause, Fault::SlowNode],
             Profile::Store | Profile::Replica => Fault::ALL,
@@ -185,7 +190,7 @@ impl Scenario {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
             // A rebuilt authority waits for 12 of these seconds.
             Profile::Recovery => (18, &[1000], &[20, 60]),
-            Profile::LostNode => (12, &[2000], &[100, 300]),
+            Profile::LostNode | Profile::PartialRecovery => (12, &[2000], &[100, 300]),
             Profile::Burst | Profile::Failover => (50, &[2000], &[300]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
@@ -208,6 +213,7 @@ impl Scenario {
                 match profile {
                     Profile::Replica => &[3, 4, 5, 6],
                     Profile::Recovery | Profile::Burst | Profile::Failover => &[3],
+                    Profile::PartialRecovery => &[9],
                     Profile::LostNode => &[6, 7, 8, 10],
                     _ => &[3, 3, 3, 3, 4, 5, 6, 7],
                 },

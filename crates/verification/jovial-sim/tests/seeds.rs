@@ -260,6 +260,14 @@ fn refuse_history_that_forced_recovery_has_lost() {
 }
 
 #[test]
+fn name_what_a_recovery_of_some_partitions_has_changed() {
+    let summaries = run_seeds(Profile::PartialRecovery, None, 20);
+    for name in ["recoveries with unnamed tables", "recoveries from an image", "repeated reads"] {
+        assert_covered(&summaries, name);
+    }
+}
+
+#[test]
 fn commit_through_every_gateway_after_a_node_is_lost() {
     let summaries = run_seeds(Profile::LostNode, None, 12);
     assert_covered(&summaries, "killed nodes");

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use futures::future::try_join_all;
 use jovial_backup::{Backup, CLOCK_MARGIN, ContinuousBackup, compute_floors, create_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
 use jovial_console::check_service_readiness;
+use jovial_proto::admin::TimelineSample;
 use jovial_types::{Error, ErrorKind, Timestamp};
 use serde_json::json;
 use tokio::time::Instant;
@@ -26,8 +28,12 @@ pub struct InitArgs {
     /// Follow it with `jovial restore`
     #[arg(long, value_name = "DIRECTORY")]
     from_backup: Option<PathBuf>,
-    /// Start timestamps and epochs above this. Pass it if this cluster replaces one whose clocks
-    /// were ahead, or with --from-backup, stepped ahead after the backup
+    /// State that since the backup, most clocks of its cluster were never ahead of this machine's.
+    /// On new or rebooted machines, --from-backup needs this or --min-timestamp
+    #[arg(long, requires = "from_backup", conflicts_with = "min_timestamp")]
+    trust_clocks: bool,
+    /// Start timestamps and epochs above this. If this cluster replaces one whose clocks were ahead,
+    /// pass the present time plus the most that they can have been ahead
     #[arg(long, value_name = "MICROSECONDS")]
     #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
     min_timestamp: Option<u64>,
@@ -43,10 +49,17 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
     let min_timestamp = arguments.min_timestamp.map(Timestamp);
     let floors = match &arguments.from_backup {
         Some(location) => runtime::block_on(async {
-            match ContinuousBackup::find(location).await? {
-                Some(backup) => backup.compute_floors(min_timestamp),
-                None => compute_floors(&Backup::open(location).await?, min_timestamp),
+            let (floors, cluster_id) = match ContinuousBackup::find(location).await? {
+                Some(backup) => (backup.compute_floors(min_timestamp)?, Some(backup.cluster_id())),
+                None => {
+                    let backup = Backup::open(location).await?;
+                    (compute_floors(&backup, min_timestamp)?, backup.cluster_id())
+                }
+            };
+            if min_timestamp.is_none() && !arguments.trust_clocks {
+                check_timeline_is_known(&client, &addresses, cluster_id, floors.timestamp).await?;
             }
+            Ok(floors)
         })?,
         None => min_timestamp.map(create_floors).unwrap_or_default(),
     };
@@ -68,6 +81,39 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
     })?;
     let text = format!("Created cluster {cluster_id} on {}.", addresses.join(", "));
     Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
+}
+
+/// Fails unless the machines of `addresses` have a bound on every timestamp of `cluster_id`. Otherwise
+/// only the operator can know whether that cluster followed clocks that were ahead.
+async fn check_timeline_is_known(
+    client: &AdminClient,
+    addresses: &[String],
+    cluster_id: Option<u64>,
+    estimate: Timestamp,
+) -> Result<(), Error> {
+    wait_for_nodes(client, addresses, false).await?;
+    let statuses = try_join_all(addresses.iter().map(|it| client.get_node_status(it))).await?;
+    let samples = statuses.iter().filter_map(|status| status.timeline_sample);
+    let samples = Vec::from_iter(samples.filter(|it| Some(it.cluster_id) == cluster_id));
+    // The initialization reports a node that is not blank.
+    if has_replica_majority(&samples) || statuses.iter().any(|status| !status.is_blank) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "nothing was changed. These machines have no record of the old cluster's last timestamps, so \
+         pass either --trust-clocks, if since the backup most of its clocks were never ahead of this \
+         machine's, or --min-timestamp with the present time plus the most that they can have been \
+         ahead: estimated_timestamp={estimate}"
+    )))
+}
+
+/// Returns whether `samples` are from a majority of the replicas of their latest generation. Every
+/// published value was on one of those, and no later generation began without one of them.
+fn has_replica_majority(samples: &[TimelineSample]) -> bool {
+    let generation = samples.iter().map(|it| it.generation).max();
+    let replicas = samples.iter().filter(|it| Some(it.generation) == generation && it.majority > 0);
+    let replica_count = replicas.clone().count() as u64;
+    replicas.into_iter().any(|it| replica_count >= it.majority)
 }
 
 #[derive(Debug, Args)]
@@ -135,4 +181,26 @@ async fn retry_while_unavailable(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Err(failure)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_a_majority_of_the_latest_generation() {
+        for (samples, expected) in [
+            (&[][..], false),
+            (&[(1, 1)], true),
+            (&[(1, 2), (1, 2)], true),
+            (&[(1, 3), (1, 3), (1, 0)], false),
+            (&[(1, 2), (2, 2)], false),
+            (&[(1, 2), (1, 2), (2, 0)], false),
+        ] {
+            let samples = Vec::from_iter(samples.iter().map(|&(generation, majority)| {
+                TimelineSample { generation, majority, ..TimelineSample::default() }
+            }));
+            assert_eq!(has_replica_majority(&samples), expected, "samples={samples:?}");
+        }
+    }
 }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use jovial_proto::admin::LOST_COLLECTIONS_SUFFIX;
 use jovial_proto::control::{
     CollectionEntry, EventKind, HashedInterval, Naming, Predecessor, split_collection_name,
 };
@@ -257,8 +258,7 @@ impl CatalogState {
             entries.filter(|it| !it.is_dropped || it.moving_to.is_some()).map(mark_lost).collect();
         if !change.delta.collections.is_empty() {
             let names = format_names(&change.delta.collections);
-            let message =
-                format!("dropped {names}, which no partition has after a forced recovery");
+            let message = format!("dropped {names}, {LOST_COLLECTIONS_SUFFIX}");
             change.events.push((EventKind::Collection, message));
         }
         change

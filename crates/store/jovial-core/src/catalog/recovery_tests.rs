@@ -183,3 +183,15 @@ fn report_drops_of_an_erased_tenant_to_a_late_watch() {
     let changes = catalog.state.get_collection_changes(Some("t"), version).collections;
     assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.id, it.is_dropped))), [(SOURCE, true)]);
 }
+
+/// An open bug: see `journal/bugs/recover-repeats-unseen-id.md`.
+#[test]
+#[should_panic(expected = "a collection id is used twice")]
+fn issue_other_ids_in_a_recovery_from_an_image_that_precedes_an_earlier_one() {
+    let [first, second] = ["t/first", "t/second"].map(|name| {
+        let mut catalog = create_catalog(false);
+        recover_catalog(&mut catalog, Action::Recover, &Partition::default());
+        catalog.create(&[name]).unwrap()[0].id
+    });
+    assert!(first != second, "a collection id is used twice: id={first}");
+}

@@ -16,7 +16,7 @@ use super::outbox::Outbox;
 use super::watches::Watches;
 use crate::control::ControlLink;
 use crate::gateway::LeaderAdmission;
-use crate::partition::{Applied, Command, Effect, Entry, TransactionId};
+use crate::partition::{Applied, Command, Effect, Entry, TransactionId, Vote};
 use crate::replica::Position;
 use crate::storage::{StateCompletion, StorageCommand};
 use crate::{Now, Output};
@@ -34,6 +34,8 @@ pub struct ApplyJob {
     pub entries: Vec<(Position, Bytes)>,
     /// The index of a checkpoint that follows `entries`.
     pub checkpoint_index: Option<u64>,
+    /// The Raft term of the replica, which is forced before the entries that show it are applied.
+    term: u64,
     checkpoint: (Bytes, Option<StateCompletion>),
     outbox: Outbox,
     storage_commands: Vec<StorageCommand>,
@@ -97,6 +99,12 @@ impl ApplyJob {
         let mut effects = Vec::with_capacity(estimate_effect_count(&entry));
         let mut results = Vec::with_capacity(entry.commands.len());
         replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
+        // A rebuilt partition may have lost a yes vote, and with it an acknowledged commit. Its no
+        // must wait until the other participants have recorded the loss. They ask again.
+        if replica.state.is_suspended(self.term) {
+            let no_votes = results.iter_mut().filter(|it| matches!(it, Applied::Vote(Vote::No(_))));
+            no_votes.for_each(|it| *it = Applied::Done);
+        }
         jovial_proto::hops::trace_index(jovial_proto::hops::APPLIED, group, index);
         let closed = replica.state.closed();
         replica.unerased_since.get_or_insert(closed);
@@ -179,6 +187,7 @@ impl DataPlane {
         let job_runner = self.job_runner.filter(|_| jobs.len() > 1 && is_large());
         let mut replicas = self.partitions.iter_mut();
         let work = jobs.iter_mut().map(|(group, job)| {
+            job.term = self.replicas.get_term(*group);
             let found = replicas.find(|(id, _)| *id == group);
             (*group, job, found.expect("a replica is restored first").1)
         });

@@ -5,7 +5,8 @@
 //!
 //! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
 //! 2. The operator's command records its lost interval in every partition. Each refuses its tables with
-//!    a shared commit in that interval, and its frozen copies, whose successors may be lost.
+//!    a shared commit in that interval, and what `losses/unfinished.rs` lists. Until then the forced
+//!    partition reveals no vote against a transaction, since it may have lost one in favour.
 //! 3. The forced partition resumes, and refuses all its collections. It has the catalog's placements
 //!    by then, so those include the ones whose creation it had lost.
 //! 4. If the catalog was rebuilt too, the partition serves once it has applied that one.
@@ -18,9 +19,11 @@
 //! every commit below such an interval. A table's last commit under release 0.4.0 or earlier counts as
 //! shared with every partition.
 
+mod departures;
+mod unfinished;
 mod version_3;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_proto::Refusal;
 use jovial_proto::admin::{LossUpdate, LostInterval, RefusedCollection};
@@ -38,14 +41,19 @@ pub(super) struct LossCheck {
     awaits_catalog: bool,
     /// The lost intervals of all partitions.
     recorded: BTreeSet<LostInterval>,
+    /// For each partition, when this one last deleted the copy of a table that had moved there.
+    departures: BTreeMap<GroupId, Timestamp>,
 }
 
 impl Collection {
     fn has_shared_commit(&self, interval: &LostInterval) -> bool {
         let timestamp = self.shared_commits.get(&interval.partition).copied();
-        let legacy = Some(self.get_last_legacy_write())
-            .filter(|it| self.kind == CollectionKind::Table && *it > Timestamp::MIN);
-        timestamp.or(legacy).is_some_and(|it| (interval.start..interval.end).contains(&it))
+        let unrecorded = match interval.is_of_moved_table() {
+            true => Some(self.created_at),
+            false => Some(self.get_last_legacy_write()).filter(|it| *it > Timestamp::MIN),
+        };
+        let unrecorded = unrecorded.filter(|_| self.kind == CollectionKind::Table);
+        timestamp.or(unrecorded).is_some_and(|it| (interval.start..interval.end).contains(&it))
     }
 
     fn is_marked_in(&self, interval: &LostInterval) -> bool {
@@ -293,11 +301,16 @@ impl Partition {
     fn record_intervals(&mut self, intervals: &[LostInterval], effects: &mut Vec<Effect>) {
         let added =
             Vec::from_iter(intervals.iter().filter(|it| self.loss_check.recorded.insert(**it)));
-        // The catalog falls back to a frozen copy if the recovery has lost every later one.
-        if let Some(interval) = added.last().filter(|_| self.rules >= Rules::Version4) {
-            for id in &self.frozen {
-                let state = self.collections.get_mut(id).expect("a frozen collection exists");
-                state.outdated_at.get_or_insert(interval.start);
+        if self.rules >= Rules::Version4
+            && let Some(interval) = added.last()
+        {
+            self.mark_frozen_copies(interval);
+        }
+        for interval in added.iter().filter(|it| !it.is_of_moved_table()) {
+            if self.rules >= Rules::Version6 {
+                self.mark_undecided_transactions(interval);
+                self.mark_pending_renames(interval);
+                self.record_lost_departures(interval);
             }
         }
         // An unfinished import may have pages of the lost history, and its origin may not know of the move.
@@ -363,13 +376,13 @@ impl Partition {
         }
     }
 
-    /// Lists the intervals that this `partition` has lost. Returns `None` until the leader of `term`
-    /// has applied its first entry, which may add one.
+    /// Lists the intervals that this `partition` has lost, and those of lost tables that it knows.
+    /// Returns `None` until the leader of `term` has applied its first entry, which may add one.
     pub fn list_lost_intervals(&self, partition: GroupId, term: u64) -> Option<Vec<LostInterval>> {
-        let intervals = self.lost_intervals.iter();
-        (!self.has_unmarked_loss(term)).then(|| {
-            intervals.map(|&(start, end)| LostInterval { partition, start, end }).collect()
-        })
+        let own = self.lost_intervals.iter();
+        let own = own.map(|&(start, end)| LostInterval { partition, start, end });
+        let of_moved_tables = self.loss_check.recorded.iter().filter(|it| it.is_of_moved_table());
+        (!self.has_unmarked_loss(term)).then(|| own.chain(of_moved_tables.copied()).collect())
     }
 
     /// Lists the live collections of this `partition` that `intervals` make refused. Returns `None`

@@ -196,6 +196,7 @@ impl Partition {
             self.end_move(collection, effects);
         }
         self.log_placement(collection, placement);
+        self.mark_displaced(collection, &placement.name);
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
         state.savepoint_since = placement.savepoint_since;
@@ -251,6 +252,7 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         let mut remove = |id: &CollectionId| {
+            self.record_departure(*id);
             let state = self.collections.remove(id);
             if let Some(state) =
                 state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)

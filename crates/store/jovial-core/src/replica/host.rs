@@ -426,6 +426,11 @@ impl ReplicaHost {
         self.replicas.by_group.get(&group)?.raft.get_leader()
     }
 
+    /// Returns the current term of the local replica, or 0 if there is none.
+    pub fn get_term(&self, group: GroupId) -> u64 {
+        self.replicas.by_group.get(&group).map_or(0, |replica| replica.raft.core.term)
+    }
+
     /// Like `get_leader`, but during an election returns the candidate that the local replica has voted for.
     pub fn get_presumed_leader(&self, group: GroupId) -> Option<NodeId> {
         self.replicas.by_group.get(&group)?.raft.get_presumed_leader()

@@ -32,6 +32,7 @@ pub struct ContinuousBackup {
     last_index: u64,
     /// What is wrong with the segment after `last_index`, if there is one.
     damage: Option<String>,
+    cluster_id: u64,
     wall_clock: Timestamp,
     coverage: Coverage,
 }
@@ -70,7 +71,7 @@ impl ContinuousBackup {
             }
             bases.remove(0);
         };
-        let State { upper, wall_clock, .. } = loop {
+        let State { cluster_id, upper, wall_clock, .. } = loop {
             let directory = if last_index == bases[0] { BASES } else { SEGMENTS };
             match location.try_read_manifest(directory, last_index).await? {
                 Ok(manifest) => break manifest.state,
@@ -80,7 +81,7 @@ impl ContinuousBackup {
         };
         bases.retain(|index| *index <= last_index);
         let (location, coverage) = (location.clone(), Coverage { since, upper });
-        Ok(Some(Self { location, bases, last_index, damage, wall_clock, coverage }))
+        Ok(Some(Self { location, bases, last_index, damage, cluster_id, wall_clock, coverage }))
     }
 
     /// Opens the directory or the URL `location`. Returns `None` for a directory that has no
@@ -93,6 +94,11 @@ impl ContinuousBackup {
         let backup = Self::open(&BackupLocation::open(location)?).await?;
         let message = format!("{} has no complete backup", location.display());
         Ok(Some(backup.ok_or_else(|| Error::new(ErrorKind::NotFound, message))?))
+    }
+
+    /// Returns the cluster that the backup came from.
+    pub fn cluster_id(&self) -> u64 {
+        self.cluster_id
     }
 
     /// Returns the timestamps that it spans.

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use jovial_core::replica::Trust;
 use jovial_core::storage::StorageEvent;
 use jovial_proto::admin::TimelineBounds;
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{GroupId, NodeId, Timestamp};
 
 use super::{Fault, HOUR_MICROS, Injector};
 use crate::network::{Cut, CutMode};
@@ -69,6 +69,10 @@ pub async fn force_recovery(simulation: Simulation) {
         simulation.record_coverage("forced recoveries");
     };
     join(join_all(others.into_iter().map(wipe_node)), force).await;
+}
+
+pub fn read_median_clock(simulation: &Simulation) -> Timestamp {
+    Injector { simulation: simulation.clone(), state: Rc::default() }.read_median_clock()
 }
 
 impl Injector {

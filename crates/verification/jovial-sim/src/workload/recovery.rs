@@ -23,6 +23,7 @@ use jovial_client::{
 };
 use jovial_proto::Role;
 use jovial_proto::admin::{LossUpdate, RefusedCollection};
+use jovial_types::GroupId;
 
 use super::process::Process;
 use super::reads::Contents;
@@ -237,7 +238,7 @@ async fn commit_same_row(process: &Process, lease: &Lease) -> Result<()> {
     transaction.commit().await.map(drop)
 }
 
-async fn poll_world<T>(process: &Process, poll: impl Fn(&mut World) -> Option<T>) -> T {
+pub(super) async fn poll_world<T>(process: &Process, poll: impl Fn(&mut World) -> Option<T>) -> T {
     loop {
         if let Some(result) = poll(&mut process.simulation.world()) {
             return result;
@@ -246,23 +247,29 @@ async fn poll_world<T>(process: &Process, poll: impl Fn(&mut World) -> Option<T>
     }
 }
 
-/// Ends a forced recovery as `recover quorum` does, checks what it refuses, and accepts that.
-async fn accept_collections(operator: &Process) {
+/// Ends a forced recovery as `recover quorum` does. Returns what it names, each with its partition.
+pub(super) async fn list_refused_collections(
+    operator: &Process,
+) -> Vec<(GroupId, RefusedCollection)> {
     let intervals = poll_world(operator, World::resume_partitions).await;
     let client = &operator.client;
     let wait_for_catalog = async || {
         client.wait_for_catalog_version(client.get_cluster_status().await?.catalog_version).await
     };
     operator.retry_call(wait_for_catalog).await;
+    let losses = poll_world(operator, |world| world.list_losses(&intervals)).await.into_iter();
+    losses.flat_map(|it| std::iter::repeat(it.partition).zip(it.refused)).collect()
+}
+
+/// Ends a forced recovery, checks what it refuses, and accepts that.
+async fn accept_collections(operator: &Process) {
     let (mut named, mut partial) = (BTreeSet::new(), BTreeSet::new());
-    for losses in poll_world(operator, |world| world.list_losses(&intervals)).await {
-        for RefusedCollection { name, interval } in losses.refused {
-            partial.extend((interval.partition != losses.partition).then(|| name.clone()));
-            named.insert(name);
-        }
+    for (partition, refused) in list_refused_collections(operator).await {
+        partial.extend((refused.interval.partition != partition).then(|| refused.name.clone()));
+        named.insert(refused.name);
     }
     // A client repeats a refused call until its timeout.
-    let client = client.with_timeout(REFUSAL_TIMEOUT);
+    let client = operator.client.with_timeout(REFUSAL_TIMEOUT);
     let check_refusal = async |name: &str| {
         assert!(named.contains(name), "a rebuilt collection is not named: name={name}");
         let collection = operator.resolve_name(name).await;

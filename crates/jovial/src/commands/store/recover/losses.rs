@@ -91,7 +91,9 @@ impl LossCheck<'_> {
     }
 
     pub async fn list_intervals(&self) -> Result<Vec<LostInterval>> {
-        Ok(self.list_losses(Vec::new()).await?.into_iter().flat_map(|it| it.intervals).collect())
+        let losses = self.list_losses(Vec::new()).await?;
+        let intervals = BTreeSet::from_iter(losses.into_iter().flat_map(|it| it.intervals));
+        Ok(Vec::from_iter(intervals))
     }
 
     /// Tells every partition of the lost intervals, and only then lets the rebuilt ones serve.
@@ -114,8 +116,12 @@ impl LossCheck<'_> {
             )));
         }
         *is_changed = true;
-        let intervals = self.list_intervals().await?;
-        self.update_losses(LossUpdate::Record(intervals.clone())).await?;
+        let mut intervals = Vec::new();
+        // A partition may conclude from one interval that a moved table is lost, which is another.
+        for _ in 0..2 {
+            intervals = self.list_intervals().await?;
+            self.update_losses(LossUpdate::Record(intervals.clone())).await?;
+        }
         let Some(catalog_client) = catalog_client else { return Ok(()) };
         let catalog_version = catalog_client.get_cluster_status().await?.catalog_version;
         let last_moved_write = Timestamp::MIN;
@@ -132,10 +138,17 @@ impl LossCheck<'_> {
     }
 
     /// Lists each collection once for each of `intervals`, although a moved one may have two copies.
+    /// An interval of a moved table is listed only for a collection that has no other.
     pub async fn list_refused(
         &self,
         intervals: Vec<LostInterval>,
     ) -> Result<BTreeSet<RefusedCollection>> {
-        Ok(self.list_losses(intervals).await?.into_iter().flat_map(|it| it.refused).collect())
+        let refused = self.list_losses(intervals).await?.into_iter().flat_map(|it| it.refused);
+        let (mut of_moved_tables, mut others): (BTreeSet<_>, BTreeSet<_>) =
+            refused.partition(|it| it.interval.is_of_moved_table());
+        let names = BTreeSet::from_iter(others.iter().map(|it| &it.name));
+        of_moved_tables.retain(|it| !names.contains(&it.name));
+        others.append(&mut of_moved_tables);
+        Ok(others)
     }
 }

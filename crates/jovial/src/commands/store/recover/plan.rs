@@ -25,12 +25,17 @@ pub struct Plan {
 }
 
 /// Takes the median of the wall clocks, so that a minority of wrong ones has no effect on it.
-fn compute_timeline_bounds(statuses: &[NodeStatus]) -> TimelineBounds {
+fn compute_timeline_bounds(cluster_id: u64, statuses: &[NodeStatus]) -> TimelineBounds {
     let mut clocks = Vec::from_iter(statuses.iter().map(|status| status.wall_clock));
     clocks.sort_unstable();
+    // The lost timeline may have kept the lead that a node saw last, even one whose disk is empty.
+    let find_highest = |status: &NodeStatus| {
+        let sample = status.timeline_sample.filter(|it| it.cluster_id == cluster_id);
+        sample.map(|it| it.timestamp + it.age).unwrap_or_default().max(status.highest_timestamp)
+    };
     TimelineBounds {
         wall_clock: clocks.get(clocks.len() / 2).copied().unwrap_or_default(),
-        min_timestamp: statuses.iter().map(|it| it.highest_timestamp).max().unwrap_or_default(),
+        min_timestamp: statuses.iter().map(find_highest).max().unwrap_or_default(),
     }
 }
 
@@ -107,7 +112,7 @@ pub async fn plan_recovery(
     loop {
         let is_topology_agreed = update_topology(client, seeds, topology).await;
         let (statuses, now) = (get_all_statuses(client, topology).await?, Instant::now());
-        let timeline_bounds = compute_timeline_bounds(&statuses);
+        let timeline_bounds = compute_timeline_bounds(topology.cluster_id, &statuses);
         let (mut plan, mut undecided) = (Plan { timeline_bounds, ..Plan::default() }, Vec::new());
         let is_overdue = now > started_at + RECOVERY_TIMEOUT;
         for group in topology.groups.iter().map(|placement| placement.group) {
@@ -202,6 +207,7 @@ async fn get_all_statuses(client: &AdminClient, topology: &Topology) -> Result<V
 
 #[cfg(test)]
 mod tests {
+    use jovial_proto::admin::TimelineSample;
     use jovial_types::{NodeId, Timestamp};
 
     use super::*;
@@ -244,7 +250,17 @@ mod tests {
             ..NodeStatus::default()
         });
         let expected = TimelineBounds { wall_clock: Timestamp(50), min_timestamp: Timestamp(700) };
-        assert_eq!(compute_timeline_bounds(&statuses), expected);
+        assert_eq!(compute_timeline_bounds(1, &statuses), expected);
+    }
+
+    #[test]
+    fn continue_the_timeline_from_the_samples_of_this_cluster() {
+        let statuses = [(1, 500), (1, 100), (2, 900)].map(|(cluster_id, timestamp)| {
+            let (timestamp, age) = (Timestamp(timestamp), Duration::from_micros(30));
+            let sample = TimelineSample { cluster_id, timestamp, age, ..TimelineSample::default() };
+            NodeStatus { timeline_sample: Some(sample), ..NodeStatus::default() }
+        });
+        assert_eq!(compute_timeline_bounds(1, &statuses).min_timestamp, Timestamp(530));
     }
 
     #[test]

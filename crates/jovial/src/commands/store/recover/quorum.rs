@@ -4,7 +4,9 @@ use anyhow::{Result, bail};
 use clap::Args;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
-use jovial_proto::admin::{AdminRequest, LostInterval, RefusedCollection, TimelineBounds};
+use jovial_proto::admin::{
+    AdminRequest, LOST_COLLECTIONS_SUFFIX, LostInterval, RefusedCollection, TimelineBounds,
+};
 use jovial_proto::control::LeaseState;
 use jovial_types::{Error, ErrorKind, GroupId, LeaseId, Timestamp};
 use serde_json::json;
@@ -19,17 +21,20 @@ use crate::output::escape_control_characters;
 /// The most plans that one command makes. The last must find that every group serves.
 const MAX_PLAN_COUNT: usize = 5;
 const MAX_CONCURRENT_REVOCATIONS: usize = 256;
+const MAX_EVENT_COUNT: u32 = 1000;
 
 #[derive(Debug, Args)]
 pub struct QuorumArgs {
     /// Act, instead of only describing the plan and the risk
     #[arg(long)]
     accept_risk: bool,
-    /// Resume above the nodes' clocks. Pass it only if most of them have not been set back since
-    /// shortly before the first node failed. A rebuilt authority needs this or --min-timestamp
+    /// Resume above the nodes' clocks. Pass it only if, since shortly before the first node failed,
+    /// most clocks were never ahead of those that the nodes have now: none were set back, and no lost
+    /// machine's was fast. A rebuilt authority needs this or --min-timestamp
     #[arg(long, conflicts_with = "min_timestamp")]
     trust_clocks: bool,
-    /// Resume above the nodes' clocks and above this bound on the lost timestamps
+    /// Resume above the nodes' clocks and above this bound on the lost timestamps: the present time,
+    /// plus the most that the clocks can have been ahead
     #[arg(long, value_name = "MICROSECONDS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 53))]
     min_timestamp: Option<u64>,
@@ -94,6 +99,9 @@ async fn rebuild_groups(
             for refused in check.list_refused(intervals).await? {
                 print_refusal(&refused, options)?;
             }
+            if plan.unrecoverable.is_empty() {
+                print_lost_collections(&client, options).await?;
+            }
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
         let lacks_bound = plan.survivors.values().flatten().any(|it| *it == GroupId::AUTHORITY)
@@ -149,22 +157,43 @@ async fn rebuild_groups(
 }
 
 fn print_refusal(refused: &RefusedCollection, options: &GlobalOptions) -> Result<()> {
-    let RefusedCollection { name, interval: LostInterval { partition, start, end } } = refused;
+    let RefusedCollection { name, interval: interval @ LostInterval { partition, start, end } } =
+        refused;
+    let (partition, reason) = match interval.is_of_moved_table() {
+        true => (None, "it may share a transaction with a moved table that is lost".to_owned()),
+        false => (
+            Some(partition),
+            format!("lost_partition={partition}, gap_start={start}, gap_end={end}"),
+        ),
+    };
     let record =
         json!({"table": name, "lost_partition": partition, "gap_start": start, "gap_end": end});
     let text = format!(
-        "{} is refused until `jovial recover accept`: lost_partition={partition}, gap_start={start}, gap_end={end}",
+        "{} is refused until `jovial recover accept`: {reason}",
         escape_control_characters(name)
     );
     Ok(options.output().print(&record, text)?)
 }
 
-/// Asks for what no remaining node can know: whether the lost ones followed clocks that were later set back.
+/// Prints the catalog's events about collections that it has dropped because no partition has them.
+async fn print_lost_collections(client: &Client, options: &GlobalOptions) -> Result<()> {
+    for event in client.list_events(MAX_EVENT_COUNT).await? {
+        if event.principal.is_none() && event.message.ends_with(LOST_COLLECTIONS_SUFFIX) {
+            let record = json!({"timestamp": event.timestamp, "event": event.message});
+            let text = format!("The catalog has {}.", escape_control_characters(&event.message));
+            options.output().print(&record, text)?;
+        }
+    }
+    Ok(())
+}
+
+/// Asks for what no remaining node can know: whether the lost ones followed clocks that were ahead.
 fn describe_timeline_choice(bounds: TimelineBounds) -> String {
     format!(
         "Only the lost disks had the latest timestamps. To proceed, pass --accept-risk, and either \
-         --trust-clocks, if most clocks have not been set back since shortly before the first node \
-         failed, or --min-timestamp with a bound on the lost timestamps: median_clock={}, \
+         --trust-clocks, if most clocks have not been ahead of the nodes' present ones since shortly \
+         before the first node failed, or --min-timestamp with the present time plus the most that \
+         they can have been ahead: median_clock={}, \
          highest_known_timestamp={}",
         bounds.wall_clock, bounds.min_timestamp
     )

@@ -1,6 +1,7 @@
 //! What a forced recovery refuses.
 
 use jovial_proto::admin::{LossUpdate, LostInterval};
+use jovial_proto::control::Naming;
 
 use super::*;
 use crate::replica::FORCED_TERM_INCREMENT;
@@ -49,12 +50,67 @@ fn refuse_a_table_whose_lost_commit_is_decided_after_a_later_one() {
     fixture.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
     fixture.apply(610, Command::Transaction(distribute(create_write(2, "b"))));
     fixture.decide(2, Decision::Commit(Timestamp(610)));
-    assert!(!fixture.is_refused(TABLE));
     fixture.decide(1, Decision::Commit(Timestamp(110)));
     assert!(fixture.is_refused(TABLE));
     assert!(fixture.partition.check_acceptance(OTHER_TABLE).is_ok());
     fixture.accept_table(700);
     assert!(!fixture.is_refused(TABLE));
+}
+
+#[test]
+fn refuse_a_table_whose_undecided_transaction_a_rebuilt_partition_aborts() {
+    for (proposal, expected) in [(50, true), (110, true), (500, false)] {
+        let mut fixture = Fixture::new();
+        fixture.apply(proposal, Command::Transaction(distribute(create_write(1, "a"))));
+        fixture.record_loss();
+        fixture.decide(1, Decision::Abort);
+        assert_eq!(fixture.is_refused(TABLE), expected, "proposal={proposal}");
+        assert!(!fixture.is_refused(OTHER_TABLE));
+        fixture.accept_table(700);
+        assert!(!fixture.is_refused(TABLE));
+    }
+}
+
+#[test]
+fn refuse_a_table_and_its_lost_times_if_its_rename_was_pending() {
+    let mut fixture = Fixture::new();
+    let naming = Naming { version: 2, pending_name: Some("tenant/2".into()), ..Naming::default() };
+    let placement = Placement { naming: Some(naming.into()), ..create_placement(TABLE) };
+    fixture.apply_placement(50, TABLE, placement);
+    fixture.record_loss();
+    assert_eq!(fixture.list_refused_names(), ["tenant/1"]);
+    fixture.accept_table(700);
+    let state = &fixture.partition.collections[&TABLE];
+    assert_eq!(state.skip_gaps(LOST_INTERVAL.start), LOST_INTERVAL.end);
+}
+
+#[test]
+fn refuse_a_table_that_loses_its_name_in_a_recovery() {
+    let mut fixture = Fixture::new();
+    fixture.record_loss();
+    let placement = Placement { name: "tenant/recovered-1".into(), ..create_placement(TABLE) };
+    fixture.apply_placement(700, TABLE, placement.clone());
+    assert_eq!(fixture.list_refused_names(), ["tenant/recovered-1"]);
+    fixture.apply(800, Command::UpdateLosses(LossUpdate::Accept(vec![placement.name.to_string()])));
+    fixture.apply_placement(900, TABLE, placement);
+    assert!(!fixture.is_refused(TABLE));
+}
+
+#[test]
+fn refuse_every_table_if_the_only_copy_of_a_moved_one_may_be_lost() {
+    for (deleted_at, destination, expected) in [(99, 3, false), (110, 4, false), (110, 3, true)] {
+        let (mut origin, mut other) = (Fixture::new(), Fixture::new());
+        origin.freeze_table(50, GroupId(destination));
+        let placements = vec![(TABLE, None)];
+        origin.apply(deleted_at, Command::ApplyCatalog { version: 1, placements });
+        origin.record_loss();
+        let intervals = origin.partition.list_lost_intervals(GroupId(2), 1).unwrap();
+        other.apply(700, Command::UpdateLosses(LossUpdate::Record(intervals)));
+        let actual = [origin.is_refused(OTHER_TABLE), other.is_refused(TABLE)];
+        assert_eq!(actual, [expected; 2], "deleted_at={deleted_at}, destination={destination}");
+        other.accept_table(800);
+        assert!(!other.is_refused(TABLE) && !other.is_refused(SOURCE));
+    }
 }
 
 #[test]
@@ -166,6 +222,10 @@ impl Fixture {
 
     fn complete_forced_recovery(&mut self) -> Vec<LostInterval> {
         self.recover_with(|_| {})
+    }
+
+    fn record_loss(&mut self) {
+        self.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
     }
 
     fn freeze_table(&mut self, stamp: u64, destination: GroupId) {

@@ -237,6 +237,11 @@ impl TimelineClient {
         is_replica.then(|| (self.replica.value(), self.view.get_majority()))
     }
 
+    /// Returns the generation of the replicas that this node knows.
+    pub fn get_generation(&self) -> u64 {
+        self.view.generation
+    }
+
     /// Takes the bound that the previous process left. Call it before the first input.
     pub fn restore_bound(&mut self, now: Now, bound: ValueBound) {
         self.replica.restore_bound(now.monotonic, bound);
