@@ -38,7 +38,7 @@ def test_keep_worker_alive_beside_failed_views_of_other_tenant(cluster, is_contr
     create_views(cluster, 64, plan="p" * (10 if is_control else 131_000))
     cluster.start_compute_cluster(prefix=("prlimit", f"--data={384 << 20}", "--core=0"))
     cluster.allow_exit("worker")
-    if poll_until(lambda: cluster.processes["worker"].poll() is not None, 25):
+    if poll_until(lambda: cluster.processes["worker"].poll() is not None, 40):
         log = cluster.read_log("worker")
         assert "memory allocation" not in log
         require_condition(False, f"the worker has exited: {log[-2000:]}")
@@ -135,4 +135,4 @@ def test_change_savepoint_at_cost_independent_of_other_savepoints(cluster, is_co
         names = [f"sink-{index}" for index in range(0 if is_control else 128)]
         list(executor.map(lambda name: create_savepoint(name, tables), names))
     loaded_secs = measure_advances()
-    assert loaded_secs < 3 * baseline_secs + 0.05
+    assert loaded_secs < 2 * baseline_secs + 0.05

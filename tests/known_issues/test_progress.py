@@ -120,14 +120,15 @@ def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
 
     cluster.repeat_in_background(load_rows, 0.15)
     wait_until("a commit", cluster.count_stream_commits)
-    timestamp = cluster.call_step("read", targets=[{"collection": TABLE, "key": "a"}])["timestamp"]
-    precondition = {"table": TABLE, "key": "a", "read_timestamp": timestamp}
-    commit = cluster.call_session(
-        "commit", writes=[build_write(TABLE, "a")], preconditions=[precondition]
-    )
-    assert "cannot be checked" not in commit.text
-    if is_control:
-        commit.require_success()
+    for _ in range(3):
+        read = cluster.call_step("read", targets=[{"collection": TABLE, "key": "a"}])
+        precondition = {"table": TABLE, "key": "a", "read_timestamp": read["timestamp"]}
+        commit = cluster.call_session(
+            "commit", writes=[build_write(TABLE, "a")], preconditions=[precondition]
+        )
+        assert "cannot be checked" not in commit.text
+        if is_control:
+            commit.require_success()
 
 
 @pytest.mark.known_issue(
