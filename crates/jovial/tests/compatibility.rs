@@ -452,3 +452,38 @@ fn read_the_data_directory_and_the_backup_of_every_release() {
         }
     });
 }
+
+/// Needs the binary of `.ci/build-previous`.
+#[test]
+fn refuse_to_join_an_unfinalized_cluster_of_the_previous_release() {
+    let previous = std::env::var("JOVIAL_PREVIOUS_EXECUTABLE").ok().filter(|it| !it.is_empty());
+    let Some(previous) = previous else { return };
+    let directory = tempfile::tempdir().unwrap();
+    run_tar("-xzf", &get_archive_directory().join("0.5.0.tar.gz"), directory.path(), &[]);
+    let mut node = Node::start(&previous, directory.path());
+    node.run(&["ready", ADDRESS]);
+    node.executable = EXECUTABLE.into();
+    assert_eq!(node.run(&["upgrade", "status"])["cluster_version"], 5);
+
+    let (port, blank_directory) = (ReservedPort::new().unwrap(), tempfile::tempdir().unwrap());
+    let (address, path) = (port.get_address(), blank_directory.path().to_str().unwrap());
+    let arguments = [
+        "store",
+        "--listen",
+        &address,
+        "--join",
+        ADDRESS,
+        "--data-dir",
+        path,
+        "--marker-dir",
+        path,
+    ];
+    let finished = node.run_with_input(&arguments, "");
+    assert!(!finished.0.status.success());
+    assert!(
+        finished.get_stderr().contains("`jovial upgrade finalize` with that release"),
+        "{}",
+        finished.get_stderr()
+    );
+    assert_eq!(node.run(&["upgrade", "finalize"])["cluster_version"], 6);
+}

@@ -299,3 +299,14 @@ fn serve_behind_more_silent_sockets_than_descriptors() {
     let log = std::fs::read_to_string(&cluster.nodes[0].spec.log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
 }
+
+#[test]
+fn change_no_node_if_too_few_would_remain() {
+    let cluster = TestCluster::start(4);
+    for command in ["remove", "drain"] {
+        let finished = cluster.run_with_input(&["node", command, "1", "2"], "");
+        assert!(finished.expect_error("invalid").contains("too few active nodes"));
+        let nodes = cluster.run(&["node", "list"]);
+        assert!(nodes.len() == 4 && nodes.iter().all(|it| it["state"] == "active"), "{nodes:?}");
+    }
+}

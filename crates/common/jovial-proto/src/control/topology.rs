@@ -116,6 +116,21 @@ pub enum NodeState {
     Removing,
 }
 
+/// Fails with `Invalid` unless enough of `nodes` stay active without `leaving` for every group to keep its replicas.
+pub fn check_remaining_nodes(nodes: &[NodeEntry], leaving: &[NodeId]) -> jovial_types::Result<()> {
+    const MIN_REMAINING_NODES: usize = 3;
+    let is_remaining = |it: &&NodeEntry| it.state == NodeState::Active && !leaving.contains(&it.id);
+    let remaining_count = nodes.iter().filter(is_remaining).count();
+    if remaining_count >= MIN_REMAINING_NODES {
+        return Ok(());
+    }
+    Err(jovial_types::Error::invalid(format!(
+        "too few active nodes would remain; add a node first: node={}, \
+         remaining_count={remaining_count}, minimum={MIN_REMAINING_NODES}",
+        Vec::from_iter(leaving.iter().map(NodeId::to_string)).join(",")
+    )))
+}
+
 /// Where a group should be. Its membership converges to this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPlacement {

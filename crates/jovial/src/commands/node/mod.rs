@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use jovial_client::Client;
-use jovial_proto::control::{CatalogMutation, Liveness, NodeEntry, NodeHealth, NodeState};
+use jovial_proto::control::{
+    CatalogMutation, Liveness, NodeEntry, NodeHealth, NodeState, check_remaining_nodes,
+};
 use jovial_types::{Error, ErrorKind};
 use serde_json::{Value, json};
 
@@ -134,7 +136,12 @@ async fn change_state(
     state: NodeState,
     should_wait: bool,
 ) -> Result<()> {
-    let entries = arguments.find_entries(&client.get_cluster_status().await?.nodes)?;
+    let nodes = client.get_cluster_status().await?.nodes;
+    let entries = arguments.find_entries(&nodes)?;
+    if state != NodeState::Active && entries.iter().any(|entry| entry.state != state) {
+        let nodes = Vec::from_iter(nodes.into_iter().map(|node| node.entry));
+        check_remaining_nodes(&nodes, &Vec::from_iter(entries.iter().map(|entry| entry.id)))?;
+    }
     let print_state = |entry: &NodeEntry, state: &str| {
         let record = json!({"id": entry.id, "address": entry.address, "state": state});
         output.print(&record, format_args!("node {} at {}: {state}", entry.id, entry.address))

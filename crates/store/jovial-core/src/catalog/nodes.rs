@@ -2,7 +2,7 @@
 //! and their settings.
 
 use jovial_proto::control::{
-    ControlResponse, EventKind, NodeAddress, NodeEntry, NodeState, Topology,
+    ControlResponse, EventKind, NodeAddress, NodeEntry, NodeState, Topology, check_remaining_nodes,
 };
 use jovial_types::{ClusterVersion, Error, ErrorKind, NodeId, Result};
 
@@ -10,8 +10,6 @@ use super::CatalogState;
 use super::state::Change;
 
 const MAX_NODES: usize = 4096;
-/// A node may leave only if this many active nodes remain, so that every group keeps its replicas.
-const MIN_REMAINING_NODES: usize = 3;
 
 impl CatalogState {
     pub(super) fn plan_registration(&self, node: &NodeAddress) -> Result<Change> {
@@ -83,20 +81,14 @@ impl CatalogState {
 
     fn plan_node_state(&self, node: NodeId, state: NodeState, action: &str) -> Result<Change> {
         let mut topology = self.view.topology().clone();
-        let others =
-            topology.nodes.iter().filter(|it| it.id != node && it.state == NodeState::Active);
-        let remaining_count = others.count();
         let entry = topology.nodes.iter_mut().find(|entry| entry.id == node);
         let entry = entry
             .ok_or_else(|| Error::new(ErrorKind::NotFound, format!("no such node: node={node}")))?;
         if entry.state == state {
             return Ok(Change::default());
         }
-        if state != NodeState::Active && remaining_count < MIN_REMAINING_NODES {
-            return Err(Error::invalid(format!(
-                "too few active nodes would remain; add a node first: node={node}, \
-                 remaining_count={remaining_count}, minimum={MIN_REMAINING_NODES}"
-            )));
+        if state != NodeState::Active {
+            check_remaining_nodes(&self.view.topology().nodes, &[node])?;
         }
         entry.state = state;
         let message = format!("{action} node {node}: address={:?}", entry.address);
