@@ -704,7 +704,14 @@ fn replay_stored_version_4() {
 #[test]
 fn replay_stored_version_5() {
     let file = include_bytes!("../control/golden/catalog.v5");
-    crate::control::replay_golden_steps(file, CatalogState::apply_command);
+    // `TestCatalog::apply` recorded these steps, in term 1.
+    crate::control::replay_golden_steps(
+        file,
+        |state: &mut CatalogState, version, command: Command| {
+            let cluster_version = jovial_types::ClusterVersion::from_stored_version(version as u8);
+            state.apply_entry(1, &command.encode_for(cluster_version))
+        },
+    );
 }
 
 /// Returns whether a restore of release 0.5.0 marks a collection of 0.4.0, and one of its own.
