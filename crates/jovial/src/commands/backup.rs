@@ -227,6 +227,11 @@ impl RestoreArguments {
                 .tempdir();
             let directory = directory.context("cannot create a directory under TMPDIR")?;
             let backup = continuous.extract_backup(self.at, scope, directory.path()).await?;
+            if self.at.is_none() && !self.verify_only {
+                // A backup that is still running will have a later one by then.
+                let timestamp = backup.summarize().timestamp;
+                tracing::info!("to resume this restore, repeat it with `--at {timestamp}`");
+            }
             return Ok((backup, Some(directory)));
         }
         let backup = Backup::open(&self.directory).await?;

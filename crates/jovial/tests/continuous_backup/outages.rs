@@ -56,7 +56,7 @@ async fn restore_the_latest_single_run_although_a_table_was_deleted_before_it() 
     assert!(cluster.run(&["savepoint", "list"]).is_empty());
     for scope in [Scope::Store, Scope::Tenant("t"), Scope::Collection("t/staging")] {
         let error = extract_backup(&location, Some(between), scope).await.unwrap_err();
-        assert!(error.to_string().contains("interval of t/staging"), "{error:#}");
+        assert!(error.to_string().contains("because t/staging was dropped"), "{error:#}");
     }
     let other = extract_backup(&location, Some(between), Scope::Collection("t/a")).await;
     assert_eq!(other.unwrap().row_count, 1);
@@ -217,4 +217,25 @@ async fn bind_a_view_to_its_foreign_input_of_the_timestamp() {
         let message = restore.expect_error("indeterminate");
         assert!(message.contains(&format!(r#""t/v": "{expected}""#)), "{message}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_an_upper_beside_a_source_that_is_in_a_gap_until_its_future_upper() {
+    let cluster = TestCluster::start(1);
+    let lease = open_lease(&cluster).await;
+    let client = lease.client();
+    let spec = CollectionSpec::source("t/a").with_retention(Duration::ZERO);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let (writer, present) =
+        (lease.open_writer(&source).await.unwrap(), client.get_timestamp().await.unwrap());
+    writer.begin_append().compare_and_append(Timestamp::MIN, present).await.unwrap();
+    let (mut append, future) = (writer.begin_append(), present + 60 * TIMEOUT);
+    append.set_readable_from(future);
+    append.compare_and_append(present, future).await.unwrap();
+    wait_until("compaction", || get_since(&cluster, "t/a") > present.0);
+
+    let (location, options) =
+        (BackupLocation::new(Arc::new(InMemory::new()), "memory"), Default::default());
+    tokio::time::timeout(TIMEOUT, run_until_upper(client, &location, &options)).await.unwrap();
+    assert_eq!(extract_backup(&location, None, Scope::Store).await.unwrap().collection_count, 1);
 }

@@ -84,7 +84,7 @@ async fn restore_all_or_none_of_the_collections_of_a_publication() {
     let cluster = TestCluster::start(1);
     let (path, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
     let (client, backup) = (lease.client(), start_backup(&cluster, &path));
-    let specs = ["t/a", "u/a"].map(CollectionSpec::table);
+    let specs = ["t/a", "t/b"].map(CollectionSpec::table);
     let tables = client.create_hidden_collections(&specs).await.unwrap();
     client.publish_collections(&tables).await.unwrap();
     let descriptions = client.describe_collections(&tables).await.unwrap();

@@ -300,12 +300,15 @@ impl Planner<'_> {
             return lost
                 .map_or(start, |index| uppers.get(index + 1).map_or(Timestamp::MAX, |it| it.0));
         }
-        // A restore in a gap returns to the last readable time, unless the source has had none.
+        // A restore in a gap returns to the last readable time, unless the source has had none, is
+        // ahead of the present, or is still in that gap.
+        let Some(last_readable) = find_last_readable(&it.gaps, first.previous()) else {
+            return start;
+        };
         let readable_from = skip_gaps(&it.gaps, first);
-        match skip_gaps(&it.gaps, Timestamp::MIN) >= first {
-            true => start,
-            false if readable_from < it.upper && it.upper <= it.closed.next() => readable_from,
-            false => first,
+        match readable_from < it.upper && it.upper <= it.closed.next() {
+            true => readable_from,
+            false => last_readable.next(),
         }
     }
 }
