@@ -373,6 +373,9 @@ class Route(abc.ABC):
     ) -> api.GetOutcomeResponse:
         """Asks any session."""
 
+    def check_lease(self) -> None:  # noqa: B027
+        """Raises `FencedError` if the lease has ended, even if its session has not been told."""
+
     def _record_success(self) -> None:  # noqa: B027
         """Is called after each attempt that succeeds."""
 
@@ -430,13 +433,19 @@ class Route(abc.ABC):
         )
 
     def repeat_change(self, request: Message, response_type: type[Response]) -> Response:
-        """Makes a call that is safe to repeat, and whose failure may still have had an effect."""
+        """Makes a call whose late copies have no effect, and whose failure may have had one."""
+        return self.retry_change(
+            lambda session, timeout: session.call(request, response_type, timeout)
+        )
+
+    def retry_change(self, attempt: Callable[[Session, float], T]) -> T:
+        """Like `retry`, but a timeout is `IndeterminateError` if any attempt was."""
         may_have_effect = False
 
-        def call_session(session: Session, remaining_secs: float) -> Response:
+        def call_session(session: Session, remaining_secs: float) -> T:
             nonlocal may_have_effect
             try:
-                return session.call(request, response_type, remaining_secs)
+                return attempt(session, remaining_secs)
             except IndeterminateError:
                 may_have_effect = True
                 raise

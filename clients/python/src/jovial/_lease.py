@@ -40,14 +40,32 @@ class LeaseRoute(Route):
         self.timeout, self.lease_handle = connection.timeout, grant.lease
         self.has_ended = threading.Event()
         self._parent = parent
+        self._children: list[weakref.ref[LeaseRoute]] = []
+        if parent is not None:
+            parent._add_child(self)
         self._interval_secs = grant.renew_interval_ms / 1000
         self._answered_at = self._active_at = time.monotonic()
         start_thread(_renew_until_ended, weakref.ref(self), self.has_ended, self._interval_secs)
 
-    def select_session(self) -> Session:
-        self.connection.check_open()
+    def _add_child(self, child: "LeaseRoute") -> None:
+        self._children.append(weakref.ref(child, self._children.remove))
+        if self.has_ended.is_set():
+            child._mark_ended()
+
+    def _mark_ended(self) -> None:
+        """Also ends the children, whose renewals would keep this lease in its session."""
+        self.has_ended.set()
+        for reference in list(self._children):
+            if child := reference():
+                child._mark_ended()
+
+    def check_lease(self) -> None:
         if self.has_ended.is_set():
             raise FencedError(f"lease {self.grant.lease_id} has ended")
+
+    def select_session(self) -> Session:
+        self.connection.check_open()
+        self.check_lease()
         return self.session
 
     def find_live_session(self) -> Session:
@@ -59,7 +77,7 @@ class LeaseRoute(Route):
         return self.connection.get_outcome(idempotency_key, attempt_id)
 
     def close(self) -> None:
-        self.has_ended.set()
+        self._mark_ended()
         with contextlib.suppress(JovialError):
             request = control.CloseLeaseRequest(lease=self.lease_handle)
             self.session.call(request, control.CloseLeaseResponse, self._interval_secs)
@@ -78,7 +96,7 @@ class LeaseRoute(Route):
         except TRANSIENT_ERRORS:
             pass
         except JovialError:
-            self.has_ended.set()
+            self._mark_ended()
             return
         now = time.monotonic()
         is_cut_off = self._answered_at - self._active_at > INACTIVE_TIMEOUT_SECS

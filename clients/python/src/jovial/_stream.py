@@ -169,6 +169,7 @@ class StreamTransaction(Writes):
         stream = self._stream
         if stream._partial_transaction not in (None, self):
             raise InvalidError("a larger transaction of the stream has not ended")
+        stream._route.check_lease()
         self._flush_columns()
         stream._call.submit_part(self._part, self._part_bytes)
         stream._partial_transaction = self if self._part.is_continued else None

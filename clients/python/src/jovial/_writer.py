@@ -1,10 +1,11 @@
 """The write handle of a source."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+import threading
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
-from jovial._connection import Route, Session
+from jovial._connection import Route, Session, assume_no_effect
 from jovial._errors import (
     ERRORS_BY_KIND,
     ConflictError,
@@ -23,6 +24,9 @@ SourceUpdate = tuple[Data, Data, int, int] | tuple[Data, Data | None, int]
 """`(key, value, timestamp, diff)`, or `(key, value, timestamp)` to replace the rows of a key by
 one with `value`, or by none. One append has only one of the two forms."""
 
+_STATE_LOCK = threading.RLock()
+"""Makes the start of an append atomic with the choice of the writers that an advance passes."""
+
 
 class Writer:
     """The right to append to `source`, until another handle is opened or the lease ends."""
@@ -34,8 +38,11 @@ class Writer:
         """The upper at the opening, or after this handle's last successful append or advance."""
         self._route = route
         self._source_id = response.source_id
-        self._is_idle = True
-        """No append is in progress, and the latest one needs no repeat."""
+        self._running_append_count = 0
+        self._unresolved_uppers: set[int] = set()
+        """The expected upper of each append whose outcome a repeat has yet to settle."""
+        self._advance_uppers: list[int] = []
+        """The new upper of each advance that is in progress, or may still take effect."""
 
     def __enter__(self) -> Self:
         return self
@@ -66,21 +73,67 @@ class Writer:
         that upper to `readable_from` raise `CompactedError`.
         """
         require_arguments(new_upper=new_upper)
-        was_idle, self._is_idle = self._is_idle, False
+        with _STATE_LOCK:
+            expected_upper = self.upper if expected_upper is None else expected_upper
+            self._running_append_count += 1
+        is_unresolved = False
         try:
+            self._complete_advances()
             self._send_append(updates, new_upper, expected_upper, readable_from)
-        except IndeterminateError:
+            self._record_upper(new_upper)
+        except ConflictError:
+            with _STATE_LOCK:
+                self._unresolved_uppers.discard(expected_upper)
             raise
-        except Exception as error:
-            self._is_idle = was_idle or isinstance(error, ConflictError)
+        except BaseException as error:
+            is_unresolved = isinstance(error, IndeterminateError) or not isinstance(
+                error, Exception
+            )
             raise
-        self.upper, self._is_idle = new_upper, True
+        finally:
+            with _STATE_LOCK:
+                self._running_append_count -= 1
+                if is_unresolved and expected_upper >= self.upper:
+                    self._unresolved_uppers.add(expected_upper)
+
+    def _record_upper(self, upper: int) -> None:
+        """Forgets the appends and advances that can no longer take effect."""
+        with _STATE_LOCK:
+            self.upper = max(self.upper, upper)
+            self._advance_uppers = [it for it in self._advance_uppers if it > self.upper]
+            self._unresolved_uppers = {it for it in self._unresolved_uppers if it >= self.upper}
+
+    def _is_idle(self) -> bool:
+        return not (self._running_append_count or self._unresolved_uppers)
+
+    def _complete_advances(self) -> None:
+        """Repeats the advances that may still take effect, after which their copies have none.
+
+        One that arrived between a lost append and its repeat would make the append look applied.
+        """
+
+        def repeat_advance(session: Session, timeout: float) -> None:
+            if (new_upper := max(self._advance_uppers, default=0)) <= self.upper:
+                return
+            (result,) = _send_advance(session, self._route, [self], new_upper, timeout)
+            self._record_upper(result.upper)
+            if result.error:
+                raise ERRORS_BY_KIND[result.error](result.message)
+            if result.upper < new_upper:
+                raise UnavailableError(
+                    f"an advance of {self.source} is in progress: new_upper={new_upper}"
+                )
+
+        try:
+            self._route.retry(repeat_advance)
+        except JovialError as error:
+            raise assume_no_effect(error) from None
 
     def _send_append(
         self,
         updates: Iterable[SourceUpdate],
         new_upper: int,
-        expected_upper: int | None,
+        expected_upper: int,
         readable_from: int | None,
     ) -> None:
         parts = [
@@ -88,7 +141,7 @@ class Writer:
                 lease=self._route.lease_handle,
                 source_id=self._source_id,
                 generation=self.generation,
-                expected_upper=self.upper if expected_upper is None else expected_upper,
+                expected_upper=expected_upper,
                 new_upper=new_upper,
                 readable_from=readable_from,
                 batches=batches,
@@ -108,23 +161,53 @@ def advance_writers(
 ) -> dict[Writer, JovialError]:
     """Implements `Lease.advance_sources`."""
     require_arguments(new_upper=new_upper)
-    idle_writers = [writer for writer in writers if writer._is_idle]
-    for writer in idle_writers:
+    writers = list(writers)
+    for writer in writers:
         if writer._route is not route:
             raise InvalidError(f"the writer belongs to another lease: source={writer.source}")
-    ids = [
-        control.WriterId(source_id=it._source_id, generation=it.generation) for it in idle_writers
-    ]
+    with _STATE_LOCK:
+        idle_writers = [writer for writer in writers if writer._is_idle()]
+        for writer in idle_writers:
+            writer._advance_uppers.append(new_upper)
+    # The attempts after which the advance may still take effect.
+    unresolved_count = 0
+
+    def attempt_advance(session: Session, timeout: float) -> Sequence[control.AdvanceResult]:
+        nonlocal unresolved_count
+        unresolved_count += 1
+        try:
+            results = _send_advance(session, route, idle_writers, new_upper, timeout)
+        except Exception as error:
+            unresolved_count -= not isinstance(error, IndeterminateError)
+            raise
+        unresolved_count -= 1
+        return results
+
+    errors: dict[Writer, JovialError] = {}
+    try:
+        for writer, result in zip(idle_writers, route.retry_change(attempt_advance), strict=True):
+            if result.error:
+                errors[writer] = ERRORS_BY_KIND[result.error](result.message)
+            writer._record_upper(result.upper)
+    finally:
+        with _STATE_LOCK:
+            for writer in idle_writers:
+                is_unresolved = unresolved_count or isinstance(
+                    errors.get(writer), IndeterminateError
+                )
+                if not is_unresolved and new_upper in writer._advance_uppers:
+                    writer._advance_uppers.remove(new_upper)
+    return errors
+
+
+def _send_advance(
+    session: Session, route: Route, writers: list[Writer], new_upper: int, timeout: float
+) -> Sequence[control.AdvanceResult]:
+    ids = [control.WriterId(source_id=it._source_id, generation=it.generation) for it in writers]
     request = control.AdvanceSourcesRequest(
         lease=route.lease_handle, writers=ids, new_upper=new_upper
     )
-    results = route.repeat_change(request, control.AdvanceSourcesResponse).results
-    errors = {}
-    for writer, result in zip(idle_writers, results, strict=True):
-        writer.upper = max(writer.upper, result.upper)
-        if result.error:
-            errors[writer] = ERRORS_BY_KIND[result.error](result.message)
-    return errors
+    return session.call(request, control.AdvanceSourcesResponse, timeout).results
 
 
 def _send_parts(session: Session, parts: list[control.AppendRequest]) -> None:

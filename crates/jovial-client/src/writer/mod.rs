@@ -3,6 +3,7 @@
 mod advance;
 mod untimed;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -338,15 +339,27 @@ impl WriteHandle {
         Ok(())
     }
 
-    async fn send_append(&self, append: Append) -> Result<(), AppendError> {
+    /// Runs `attempt`, which prepares or sends an append of `uppers`. If it is cancelled or fails with
+    /// `Indeterminate`, advances skip the source until a repeat has settled the outcome.
+    #[doc(hidden)]
+    pub async fn track_append<E: Clone + Into<Error>>(
+        &self,
+        uppers: Range<Timestamp>,
+        attempt: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
         let mut pending = PendingAppend::new(self, &mut self.state.lock());
-        pending.unsettled_upper = Some(append.expected_upper).filter(|it| *it < append.new_upper);
-        let result = self.mutate_source(append, self.lease.client().get_deadline()).await;
-        if !matches!(result, Err(AppendError::Other(Error { kind: ErrorKind::Indeterminate, .. })))
-        {
+        pending.unsettled_upper = (!uppers.is_empty()).then_some(uppers.start);
+        let result = attempt.await;
+        if !result.clone().is_err_and(|error| error.into().kind == ErrorKind::Indeterminate) {
             pending.unsettled_upper = None;
         }
         result
+    }
+
+    async fn send_append(&self, append: Append) -> Result<(), AppendError> {
+        let (uppers, deadline) =
+            (append.expected_upper..append.new_upper, self.lease.client().get_deadline());
+        self.track_append(uppers, self.mutate_source(append, deadline)).await
     }
 
     async fn mutate_source(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {

@@ -6,6 +6,9 @@ use std::time::Duration;
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The most request bytes of all calls in progress. A stream counts as one message at most.
 pub const MAX_BUFFERED_REQUEST_BYTES: usize = 128 << 20;
+/// The same for the calls that renew or release a handle, which no other call can take. It admits one
+/// call for each lease and each hold.
+pub const MAX_BUFFERED_RENEWAL_BYTES: usize = (MAX_LEASES + MAX_HANDLES) * CALL_OVERHEAD_BYTES;
 /// What a call counts toward `MAX_BUFFERED_REQUEST_BYTES` before it has sent anything.
 pub const CALL_OVERHEAD_BYTES: usize = 8 << 10;
 /// The most bytes of one HTTP/2 request that arrive before the call reads them.

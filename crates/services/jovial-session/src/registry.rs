@@ -97,13 +97,22 @@ impl<T> Registry<T> {
         entries.remove(&id).map(|entry| entry.handle)
     }
 
-    pub fn remove_all(&self) -> Vec<T> {
-        self.entries.lock().drain().map(|(_, entry)| entry.handle).collect()
+    pub fn list_handles(&self) -> Vec<T>
+    where
+        T: Clone,
+    {
+        self.entries.lock().values().map(|entry| entry.handle.clone()).collect()
     }
 
     /// Drops the handles that have expired at `now`, and those for which `is_valid` is false.
     pub fn remove_expired(&self, now: Instant, is_valid: impl Fn(&T) -> bool) {
-        self.entries.lock().retain(|_, entry| now < entry.deadline && is_valid(&entry.handle));
+        self.retain_handles(now, |handle, has_expired| !has_expired && is_valid(handle));
+    }
+
+    /// Keeps the handles for which `is_kept(handle, has_expired)` is true. No call can renew or find a
+    /// handle meanwhile.
+    pub fn retain_handles(&self, now: Instant, is_kept: impl Fn(&T, bool) -> bool) {
+        self.entries.lock().retain(|_, entry| is_kept(&entry.handle, entry.deadline <= now));
     }
 }
 

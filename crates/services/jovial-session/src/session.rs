@@ -107,7 +107,7 @@ impl Session {
     async fn expire_handles(&self) -> Infallible {
         loop {
             self.holds.remove_expired(Instant::now(), |hold| !has_ended(&hold.lease));
-            self.leases.remove_expired(Instant::now(), |entry| !has_ended(&entry.lease));
+            self.expire_caller_leases();
             self.reservations.remove_expired(Instant::now(), |_| true);
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }

@@ -17,8 +17,8 @@ use super::{grpc, http};
 use crate::access::Caller;
 use crate::budget::{Budget, Permit};
 use crate::limits::{
-    CALL_OVERHEAD_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_MESSAGE_BYTES, REQUEST_IDLE_TIMEOUT,
-    STREAM_WINDOW_BYTES,
+    CALL_OVERHEAD_BYTES, MAX_BUFFERED_RENEWAL_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_MESSAGE_BYTES,
+    REQUEST_IDLE_TIMEOUT, STREAM_WINDOW_BYTES,
 };
 
 /// The ends of the paths of the calls that read their request at their own pace.
@@ -29,9 +29,30 @@ const STREAMED_REQUEST_PATHS: [&str; 5] =
 /// their bytes would never be returned.
 const UNMETERED_PATHS: [&str; 2] = ["/CommitOrdered", "/commit-ordered"];
 
+/// The calls that keep or free a handle. If other calls could displace them, a busy session would end
+/// the leases and holds of healthy callers.
+const RENEWAL_CALLS: [&str; 7] = [
+    "renew_lease",
+    "close_lease",
+    "renew_hold",
+    "release_hold",
+    "extend_reservation",
+    "release_reservation",
+    "close_writer",
+];
+
+#[derive(Clone)]
+struct Budgets {
+    requests: Arc<Budget>,
+    renewals: Arc<Budget>,
+}
+
 pub fn limit_requests(router: Router) -> Router {
-    let budget = Arc::new(Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES));
-    router.layer(middleware::from_fn_with_state(budget, admit_request))
+    let budgets = Budgets {
+        requests: Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES).into(),
+        renewals: Budget::new("max_buffered_renewal_bytes", MAX_BUFFERED_RENEWAL_BYTES).into(),
+    };
+    router.layer(middleware::from_fn_with_state(budgets, admit_request))
 }
 
 /// The bytes of the budget that one call has taken, and the failure of its body if there is one.
@@ -54,11 +75,10 @@ impl Account {
     }
 }
 
-async fn admit_request(
-    State(budget): State<Arc<Budget>>,
-    request: Request,
-    next: Next,
-) -> Response {
+async fn admit_request(State(budgets): State<Budgets>, request: Request, next: Next) -> Response {
+    let call = super::find_call_name(request.uri().path());
+    let is_renewal = call.is_some_and(|call| RENEWAL_CALLS.contains(&call));
+    let budget = if is_renewal { budgets.renewals } else { budgets.requests };
     let encode_error = get_error_encoder(&request);
     serve_within_budget(budget, request, next).await.unwrap_or_else(encode_error)
 }
@@ -156,5 +176,36 @@ mod tests {
         let request = Request::builder().extension(caller).body(body).unwrap();
         let router = limit_requests(Router::new().fallback(read_past_error));
         assert_eq!(router.oneshot(request).await.unwrap().status(), 503);
+    }
+
+    #[tokio::test]
+    async fn admit_renewals_while_other_calls_fill_budget() {
+        let router =
+            Router::new().route("/v1/read", axum::routing::any(std::future::pending::<()>));
+        let router = limit_requests(router.fallback(async || ()));
+        let start_call = |path: &str| {
+            let role = "tenant:busy".parse().unwrap();
+            let caller = Caller(Principal { name: "caller".into(), role });
+            let request = Request::builder().uri(path).extension(caller).body(Body::empty());
+            Box::pin(router.clone().oneshot(request.unwrap()))
+        };
+        let mut waiting_reads = Vec::new();
+        let refusal = loop {
+            let mut read = start_call("/v1/read");
+            match futures::FutureExt::now_or_never(&mut read) {
+                Some(response) => break response.unwrap(),
+                None => waiting_reads.push(read),
+            }
+        };
+        assert_eq!(refusal.status(), 429);
+        for path in [
+            "/v1/renew-lease",
+            "/jovial.v1.Control/RenewLease",
+            "/v1/close-lease",
+            "/v1/renew-hold",
+            "/v1/release-hold",
+        ] {
+            assert_eq!(start_call(path).await.unwrap().status(), 200, "path={path}");
+        }
     }
 }

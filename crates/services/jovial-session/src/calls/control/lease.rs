@@ -2,13 +2,18 @@
 //!
 //! Only `RenewLease` resets the watchdog of a lease. A paused caller's connection stays open, and
 //! its campaigns and streams go on, so none of those shows that it is alive.
+//!
+//! A lease is closed before its handle is removed. A call in progress keeps a clone of the lease, and
+//! could otherwise write after the session has reported the lease as ended.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use jovial_api as api;
 use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Result};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::holds::HoldSet;
 use super::writer::WriterSet;
@@ -19,7 +24,7 @@ use crate::session::{Session, has_ended, translate_fenced};
 /// The session renews a lease until its caller has been silent for this share of its duration.
 const WATCHDOG_DIVISOR: u32 = 2;
 const RENEWALS_PER_WATCHDOG: u32 = 3;
-/// A handle that is not renewed for this many durations is dropped. That follows the end of a
+/// A handle that is not renewed for this many durations is closed. That follows the end of a
 /// silent caller's lease, and resigns an epoch whose grant never reached its caller.
 const HANDLE_TIMEOUT_FACTOR: u32 = 2;
 /// At the session's shutdown, a lease that is not closed within this time expires.
@@ -29,8 +34,23 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct CallerLease {
     pub lease: Lease,
     duration: Duration,
+    /// The handle of the lease that won this one in an election.
+    parent_handle: Option<u64>,
     pub(super) holds: tokio::sync::Mutex<HoldSet>,
     pub(super) writers: Mutex<WriterSet>,
+}
+
+impl CallerLease {
+    /// Ends the lease and its children at once, and tells the store in the background.
+    fn close_in_background(&self) {
+        if !has_ended(&self.lease) {
+            let lease = self.lease.clone();
+            let mut close = Box::pin(async move { lease.close().await });
+            if (&mut close).now_or_never().is_none() {
+                tokio::spawn(close);
+            }
+        }
+    }
 }
 
 /// The lease under which a call writes: the caller's, or else the session's.
@@ -72,7 +92,7 @@ impl Session {
         let lease = self.client.open_lease(options).await?;
         Ok(api::OpenLeaseResponse {
             lease_id: lease.id().0,
-            lease: self.register_lease(caller, permit, lease, duration),
+            lease: self.register_lease(caller, permit, lease, duration, None),
             renew_interval_ms: (watchdog / RENEWALS_PER_WATCHDOG).as_millis() as u32,
             timeout_ms: (watchdog + duration).as_millis() as u32,
         })
@@ -83,8 +103,12 @@ impl Session {
         caller: &Caller,
         request: api::RenewLeaseRequest,
     ) -> Result<api::RenewLeaseResponse> {
-        let CallerLease { lease, duration, .. } = &*self.find_lease(caller, request.lease)?;
-        self.leases.update_handle(caller, request.lease, HANDLE_TIMEOUT_FACTOR * *duration, |_| ());
+        let CallerLease { lease, duration, parent_handle, .. } =
+            &*self.find_lease(caller, request.lease)?;
+        // A child shares its parent's watchdog, so its renewal keeps both in the store.
+        for handle in parent_handle.iter().chain([&request.lease]) {
+            self.leases.update_handle(caller, *handle, HANDLE_TIMEOUT_FACTOR * *duration, |_| ());
+        }
         lease.reset_watchdog();
         Ok(api::RenewLeaseResponse { is_active: lease.state() == LeaseState::Active })
     }
@@ -94,20 +118,32 @@ impl Session {
         caller: &Caller,
         request: api::CloseLeaseRequest,
     ) -> Result<api::CloseLeaseResponse> {
-        if let Some(entry) = self.leases.remove_handle(caller, request.lease) {
+        if let Some(entry) = self.leases.get_handle(caller, request.lease) {
             // The lease ends even if the store is not told, since it is no longer renewed.
             let _ = entry.lease.close().await;
+            self.leases.remove_handle(caller, request.lease);
         }
         Ok(api::CloseLeaseResponse {})
+    }
+
+    /// Closes the leases whose handles have expired, and removes the handles of ended leases.
+    pub fn expire_caller_leases(&self) {
+        self.leases.retain_handles(Instant::now(), |entry, has_expired| {
+            if has_expired {
+                entry.close_in_background();
+            }
+            !has_ended(&entry.lease)
+        });
     }
 
     /// Closes every lease before its holds are dropped, so that those last until their owner has
     /// taken them again through another session.
     pub async fn close_caller_leases(&self) {
-        let entries = self.leases.remove_all();
+        let entries = self.leases.list_handles();
         let close =
             async |entry: &Arc<CallerLease>| entry.lease.with_timeout(CLOSE_TIMEOUT).close().await;
         futures::future::join_all(entries.iter().map(close)).await;
+        self.leases.retain_handles(Instant::now(), |_, _| false);
     }
 
     pub async fn campaign(
@@ -123,10 +159,11 @@ impl Session {
         let leadership = victory
             .ok_or_else(|| describe_ended_lease(request.lease))?
             .map_err(|error| translate_closed(error, lease, request.lease))?;
+        let child = Lease::clone(&leadership);
         Ok(api::CampaignResponse {
             lease_id: leadership.id().0,
             epoch: leadership.epoch().0,
-            lease: self.register_lease(caller, permit, Lease::clone(&leadership), *duration),
+            lease: self.register_lease(caller, permit, child, *duration, Some(request.lease)),
         })
     }
 
@@ -136,9 +173,10 @@ impl Session {
         permit: Permit,
         lease: Lease,
         duration: Duration,
+        parent_handle: Option<u64>,
     ) -> u64 {
         let (holds, writers) = Default::default();
-        let entry = Arc::new(CallerLease { lease, duration, holds, writers });
+        let entry = Arc::new(CallerLease { lease, duration, parent_handle, holds, writers });
         self.leases.insert_reserved(caller, permit, HANDLE_TIMEOUT_FACTOR * duration, entry)
     }
 

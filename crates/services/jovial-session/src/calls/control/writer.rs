@@ -98,29 +98,33 @@ impl Session {
         let entry = self.find_lease(caller, handle)?;
         let writer = find_writer(&entry.writers.lock(), api::WriterId { source_id, generation })?;
         let translate = |error| translate_closed(error, &entry.lease, handle);
-        let mut append = writer.begin_append();
-        let mut kept_memory = self.write_state.take_units(caller, 0)?;
-        loop {
-            self.add_batches(caller, &mut append, batches, &mut kept_memory)?;
-            if is_last {
-                break;
-            }
-            append.stage().await.map_err(translate)?;
-            let next_header;
-            (batches, next_header, is_last) = receive_part().await?;
-            if next_header != header {
-                return Err(Error::invalid(
-                    "the parts differ in more than their batches: nothing was appended",
-                ));
-            }
-        }
-        if let Some(timestamp) = header.readable_from {
-            append.set_readable_from(Timestamp(timestamp));
-        }
         let (expected_upper, new_upper) =
             (Timestamp(header.expected_upper), Timestamp(header.new_upper));
-        let result = append.compare_and_append(expected_upper, new_upper).await;
-        result.map_err(|error| translate(error.into()))?;
+        // A call that is cancelled at any point is `indeterminate` to its caller.
+        let attempt = async {
+            let mut append = writer.begin_append();
+            let mut kept_memory = self.write_state.take_units(caller, 0)?;
+            loop {
+                self.add_batches(caller, &mut append, batches, &mut kept_memory)?;
+                if is_last {
+                    break;
+                }
+                append.stage().await.map_err(translate)?;
+                let next_header;
+                (batches, next_header, is_last) = receive_part().await?;
+                if next_header != header {
+                    return Err(Error::invalid(
+                        "the parts differ in more than their batches: nothing was appended",
+                    ));
+                }
+            }
+            if let Some(timestamp) = header.readable_from {
+                append.set_readable_from(Timestamp(timestamp));
+            }
+            let result = append.compare_and_append(expected_upper, new_upper).await;
+            result.map_err(|error| translate(error.into()))
+        };
+        writer.track_append(expected_upper..new_upper, attempt).await?;
         Ok(api::AppendResponse {})
     }
 
