@@ -154,3 +154,18 @@ def test_report_prefix_and_failed_line_over_http(
     assert sum(len(outcome["timestamps"]) for outcome in outcomes) == 500
     assert (last["error"], last["message"][:8]) == ("invalid", "line 501")
     assert read_rows(client, table) == [(b"counter", b"499", 1)]
+
+
+def test_count_preconditions_toward_message_size(client: jovial.Client, table: str) -> None:
+    value = bytes(900_000)
+    with client.transaction() as transaction:
+        transaction.write(table, "large", value)
+    with client.open_stream() as stream:
+        # Keeps gRPC's thread from sending, unless the queue is full.
+        with stream._call._condition:
+            for index in range(6):
+                with stream.transaction() as part:
+                    part.require_value(table, "large", value)
+                    part.write(table, str(index), "")
+        stream.flush()
+        assert stream.committed_count == 6

@@ -126,6 +126,8 @@ class StreamTransaction(Writes):
         super().__init__(api.CommitRequest(token=None if token is None else encode_data(token)))
         self._stream = stream
         self._entry_count = 0
+        if token is not None:
+            self._part_bytes = len(self._part.token)
 
     def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
         if not self._add_entry(table, api.OPERATION_WRITE, key, value, diff):

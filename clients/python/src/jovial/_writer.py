@@ -79,7 +79,15 @@ class Writer:
         is_unresolved = False
         try:
             self._complete_advances()
-            self._send_append(updates, new_upper, expected_upper, readable_from)
+            known_upper = self.upper
+            try:
+                self._send_append(updates, new_upper, expected_upper, readable_from)
+            except IndeterminateError:
+                if known_upper <= expected_upper:
+                    raise
+                # The conflict of a repeat would make it look applied.
+                message = f"the upper is not the expected one: known_upper={known_upper}"
+                raise ConflictError(message) from None
             self._record_upper(new_upper)
         except ConflictError:
             with _STATE_LOCK:

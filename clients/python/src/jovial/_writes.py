@@ -1,5 +1,7 @@
 """The changes and conditions of a transaction, as a request."""
 
+from typing import Any
+
 from jovial._errors import InvalidError
 from jovial._types import (
     Data,
@@ -68,20 +70,20 @@ class Writes:
         """Makes the commit raise `ConflictError` unless `key` has one row, with `value`."""
         self._check_not_finished()
         require_arguments(key=key, value=value)
-        self._part.preconditions.add(table=table, key=encode_data(key), value=encode_data(value))
+        self._add_precondition(table=table, key=encode_data(key), value=encode_data(value))
 
     def require_absent(self, table: str, key: Data) -> None:
         """Makes the commit raise `ConflictError` if `key` has a row."""
         self._check_not_finished()
         require_arguments(key=key)
-        self._part.preconditions.add(table=table, key=encode_data(key), absent=True)
+        self._add_precondition(table=table, key=encode_data(key), absent=True)
 
     def require_unchanged(self, target: Target | str, read_timestamp: int) -> None:
         """Makes the commit raise `ConflictError` if `target` changed after `read_timestamp`."""
         self._check_not_finished()
         require_arguments(read_timestamp=read_timestamp)
         encoded = encode_target(target)
-        self._part.preconditions.add(
+        self._add_precondition(
             table=encoded.collection,
             key=encoded.key if encoded.HasField("key") else None,
             range=encoded.range if encoded.HasField("range") else None,
@@ -95,6 +97,10 @@ class Writes:
         require_arguments(version=version)
         self._part.metadata_versions.add(collection=collection, version=version)
         self._metadata_versions.append((collection, version))
+        self._part_bytes += WRITE_OVERHEAD_BYTES + len(collection)
+
+    def _add_precondition(self, **fields: Any) -> None:
+        self._part_bytes += WRITE_OVERHEAD_BYTES + self._part.preconditions.add(**fields).ByteSize()
 
     def _change_key(self, table: str, operation: api.Operation, key: bytes, value: bytes) -> None:
         self._check_not_finished()

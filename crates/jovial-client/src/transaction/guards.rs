@@ -2,15 +2,26 @@
 
 use std::borrow::Cow;
 
-use jovial_types::limits::MAX_PRECONDITIONS;
+use jovial_types::KeyRange;
+use jovial_types::limits::{MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES};
 
 use crate::ReadTarget;
 
-/// Returns ranges that cover `targets`, and that fit beside `used_count` other preconditions if
-/// there are that few collections. It merges as few neighbouring ranges as a power of two allows.
+/// The most bytes of the bounds of one cover. A request has room beside its rows for that of a read, that
+/// of the changes by key, and as much again for the rest.
+const MAX_BOUND_BYTES: usize = (MAX_FRAME_BYTES - MAX_REQUEST_ROW_BYTES) / 3;
+
+fn count_bound_bytes(targets: &[ReadTarget]) -> usize {
+    let ranges = targets.iter().map(|target| &target.range);
+    ranges.map(|range| range.start.len() + range.end.as_ref().map_or(0, |end| end.len())).sum()
+}
+
+/// Returns ranges that cover `targets`, that fit in a request, and that fit beside `used_count` other
+/// preconditions if there are that few collections. It merges as few neighbouring ranges as a power of
+/// two allows.
 pub(super) fn cover_targets(targets: &[ReadTarget], used_count: usize) -> Cow<'_, [ReadTarget]> {
     let max_count = MAX_PRECONDITIONS.saturating_sub(used_count);
-    if targets.len() <= max_count {
+    if targets.len() <= max_count && count_bound_bytes(targets) <= MAX_BOUND_BYTES {
         return targets.into();
     }
     let mut sorted = Vec::from_iter(targets);
@@ -34,12 +45,22 @@ pub(super) fn cover_targets(targets: &[ReadTarget], used_count: usize) -> Cow<'_
         }
         ReadTarget::range(&group[0].collection, range)
     };
-    list_groups(group_size).map(merge_group).collect()
+    loop {
+        let mut cover = Vec::from_iter(list_groups(group_size).map(merge_group));
+        if count_bound_bytes(&cover) <= MAX_BOUND_BYTES {
+            return cover.into();
+        }
+        if group_size >= sorted.len() {
+            cover.iter_mut().for_each(|target| target.range = KeyRange::all());
+            return cover.into();
+        }
+        group_size *= 2;
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use jovial_types::{CollectionId, CollectionKind, GroupId, KeyRange};
+    use jovial_types::{CollectionId, CollectionKind, GroupId};
 
     use super::*;
     use crate::Collection;
@@ -64,5 +85,24 @@ mod tests {
             (2, KeyRange::all()),
         ];
         assert_eq!(ranges, expected);
+    }
+
+    #[test]
+    fn bound_bytes_of_cover_with_long_keys() {
+        for table_count in [1, 4000] {
+            let create_target = |index: u32| {
+                let id = CollectionId(index % table_count);
+                let table = Collection::new(id, "a/b".into(), CollectionKind::Table, GroupId(2));
+                ReadTarget::key(&table, format!("{index:01100}").as_bytes())
+            };
+            let targets = Vec::from_iter((0..4000).map(create_target));
+            let cover = cover_targets(&targets, 0);
+            assert!(count_bound_bytes(&cover) <= MAX_BOUND_BYTES, "table_count={table_count}");
+            assert!(cover.len() >= 500, "range_count={}", cover.len());
+            for ReadTarget { collection, range, .. } in targets.iter().step_by(7) {
+                let mut ranges = cover.iter().filter(|it| it.collection == *collection);
+                assert!(ranges.any(|it| it.range.contains(&range.start)));
+            }
+        }
     }
 }

@@ -1,0 +1,210 @@
+"""Calls that the client repeats, whose earlier copies arrive after later calls."""
+
+import contextlib
+import copy
+import http.client
+import json
+import random
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest import mock
+
+import pytest
+from conftest import Cluster, wait_until
+
+import jovial
+from jovial import _connection, _stream
+from jovial.v1 import control_pb2 as control
+from jovial.v1 import session_pb2 as api
+
+REPEATED_REQUESTS = (
+    api.AdvanceSavepointRequest,
+    api.ReplaceViewRequest,
+    api.SetReplicaCountRequest,
+    control.AddHoldsRequest,
+    control.AdvanceHoldsRequest,
+    control.AdvanceSourcesRequest,
+    control.AppendRequest,
+    control.DowngradeHoldsRequest,
+    control.RemoveHoldsRequest,
+    control.SetHoldLagsRequest,
+)
+STEP_COUNT = 40
+TTL_MS = 600_000
+
+
+class Network:
+    """Keeps a copy of each request. `choose_fault` tells whether it is lost, or its response."""
+
+    def __init__(self) -> None:
+        self.choose_fault: Callable[[object], str | None] = lambda _: None
+        self.copies: list[Callable[[], object]] = []
+
+    def send_request(self, request: object, send: Callable[[], Any]) -> Any:
+        fault = self.choose_fault(request)
+        if isinstance(request, (*REPEATED_REQUESTS, api.StreamOptions)):
+            self.copies.append(send)
+        if fault is None:
+            return send()
+        if fault == "response":
+            deliver_copy(send)
+        raise jovial.IndeterminateError(f"the {fault} was lost")
+
+    def deliver_copies(self, generator: random.Random, count: int) -> None:
+        for send in generator.sample(self.copies, min(count, len(self.copies))):
+            deliver_copy(send)
+
+
+def deliver_copy(send: Callable[[], object]) -> None:
+    with contextlib.suppress(jovial.JovialError):
+        if isinstance(result := send(), _stream._OrderedCall):
+            result.cancel()
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    network, call, open_call = Network(), _connection.Session.call, _stream._OrderedCall.__init__
+
+    def send_call(session: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        sent = copy.deepcopy(request)
+        return network.send_request(sent, lambda: call(session, sent, *arguments, **options))
+
+    def send_opening(ordered_call: Any, session: Any, options: Any) -> None:
+        unused_calls = [ordered_call]
+
+        def open_stream() -> Any:
+            target = unused_calls.pop() if unused_calls else object.__new__(type(ordered_call))
+            open_call(target, session, options)
+            return target
+
+        network.send_request(options, open_stream)
+
+    with (
+        mock.patch.object(_connection.Session, "call", send_call),
+        mock.patch.object(_stream._OrderedCall, "__init__", send_opening),
+    ):
+        yield network
+
+
+def run_steps(
+    network: Network, seed: int, step_count: int, run_step: Callable[[random.Random], None]
+) -> None:
+    """Each step checks its model and then changes it. Copies arrive between and within steps."""
+    generator = random.Random(seed)
+
+    def choose_fault(request: object) -> str | None:
+        if not isinstance(request, (*REPEATED_REQUESTS, api.StreamOptions)):
+            return None
+        network.deliver_copies(generator, 1)
+        return generator.choice([None, None, None, "request", "response"])
+
+    network.choose_fault = choose_fault
+    for _ in range(step_count):
+        run_step(generator)
+        network.deliver_copies(generator, 4)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_resolve_appends_despite_late_advances(
+    network: Network, client: jovial.Client, source: str, seed: int
+) -> None:
+    keys: list[bytes] = []
+
+    def append_row(expected_upper: int) -> bool:
+        """Returns whether the outcomes tell the caller that the row was appended."""
+        key, is_repeat = b"%05d" % expected_upper, False
+        while True:
+            try:
+                rows = [(key, b"", expected_upper, 1)]
+                writer.append(rows, expected_upper + 1, expected_upper=expected_upper)
+                return True
+            except jovial.ConflictError:
+                return is_repeat
+            except jovial.IndeterminateError:
+                is_repeat = True
+                lease.advance_sources([writer], expected_upper + 5)
+
+    def run_step(generator: random.Random) -> None:
+        upper = client.describe_collection(source).upper
+        if generator.random() < 0.5:
+            lease.advance_sources([writer], upper + 2)
+        elif append_row(upper):
+            keys.append(b"%05d" % upper)
+
+    with client.open_lease("writer") as lease, lease.open_writer(source) as writer:
+        run_steps(network, seed, STEP_COUNT, run_step)
+    assert keys == [row.key for row in client.read(source, freshness="available").rows] != []
+
+
+def test_complete_unanswered_advance_before_append(
+    network: Network, client: jovial.Client, source: str
+) -> None:
+    is_advance_lost, has_appended = threading.Event(), threading.Event()
+
+    def choose_fault(request: object) -> str | None:
+        if isinstance(request, control.AdvanceSourcesRequest) and not is_advance_lost.is_set():
+            is_advance_lost.set()
+            has_appended.wait()
+            return "request"
+        return "request" if isinstance(request, control.AppendRequest) else None
+
+    with client.open_lease("writer") as lease, ThreadPoolExecutor() as executor:
+        writer = lease.open_writer(source)
+        network.choose_fault = choose_fault
+        advance = executor.submit(lease.advance_sources, [writer], 100)
+        is_advance_lost.wait()
+        try:
+            with pytest.raises(jovial.ConflictError):
+                writer.append([("key", "", 0, 1)], 1)
+        finally:
+            has_appended.set()
+        assert advance.result() == {}
+
+
+def test_end_children_and_streams_of_lease_whose_close_is_lost(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    lease = client.open_lease("leader")
+    leadership = lease.campaign(f"tenant/{table}")
+    network.choose_fault = lambda it: (
+        "request" if isinstance(it, control.CloseLeaseRequest) else None
+    )
+    with leadership.open_stream() as stream:
+        lease.close()
+        assert leadership.wait_until_ended(0)
+        with pytest.raises(jovial.FencedError), stream.transaction() as transaction:
+            transaction.write(table, "key", "")
+
+
+def test_close_unrenewed_leadership_that_has_stream(client: jovial.Client, table: str) -> None:
+    role = f"tenant/{table}"
+    with client.open_lease("leader", duration_ms=3000) as lease:
+        leadership = lease.campaign(role)
+        # Only the session may end the leadership.
+        with mock.patch.object(leadership._route, "renew_lease"):
+            stream = leadership.open_stream()
+            wait_until(lambda: role not in next(client.watch_membership()).leaders)
+            with pytest.raises(jovial.FencedError), stream, stream.transaction() as transaction:
+                transaction.write(table, "key", "")
+    assert client.read(table).rows == []
+
+
+def test_skip_source_whose_append_passed_its_deadline(
+    client: jovial.Client, cluster: Cluster, source: str
+) -> None:
+    with jovial.Client(cluster.sessions[0]) as owner, owner.open_lease("writer") as lease:
+        writer = lease.open_writer(source)
+        part = {"lease": lease._route.lease_handle, "expected_upper": 0, "new_upper": 1}
+        part |= {"source_id": writer._source_id, "generation": writer.generation}
+        line = json.dumps({"part": part}).encode() + b"\n"
+        with contextlib.closing(http.client.HTTPConnection(cluster.sessions[0])) as connection:
+            # The body lacks its last byte, so the call ends at its deadline.
+            headers = {"grpc-timeout": "2S", "Content-Length": str(len(line) + 1)}
+            connection.request("POST", "/v1/append-stream", line, headers)
+            assert json.load(connection.getresponse())["error"] == "indeterminate"
+        assert lease.advance_sources([writer], 100) == {}
+        writer.append([("key", "", 0, 1)], 1, expected_upper=0)
+        assert lease.advance_sources([writer], 100) == {}
+    assert client.describe_collection(source).upper == 100
