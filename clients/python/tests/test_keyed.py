@@ -87,3 +87,18 @@ def test_take_only_fields_of_operation(
     body = json.dumps({field: [{"table": table, **entry}]}).encode()
     status, response = post(cluster, "commit", body)
     assert status == expected_status, response
+
+
+def test_stop_plan_whose_own_condition_keeps_failing(client: jovial.Client, table: str) -> None:
+    with client.transaction() as transaction:
+        transaction.write(table, "taken", "")
+    snapshots = []
+
+    def plan(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        snapshots.append(snapshot)
+        transaction.require_absent(table, "taken")
+        transaction.write(table, "other", "")
+
+    with pytest.raises(jovial.ConflictError):
+        client.read_then_write([jovial.Target(table, key="other")], plan)
+    assert len(snapshots) == 2

@@ -54,6 +54,7 @@ from jovial._watches import (
     watch_frontiers,
     watch_membership,
 )
+from jovial._writes import ExpectedValue
 from jovial.v1 import control_pb2 as control
 from jovial.v1 import session_pb2 as api
 
@@ -143,7 +144,7 @@ class Client:
         After a conflict it reserves `targets`, fetches their updates and repeats, so `plan` may run
         several times. A slow `plan` gets a hold on its snapshot. Returns what `plan` returned for
         the transaction that committed. Raises `ConflictError` without a further repeat if `plan`
-        requires the same stale metadata version twice.
+        requires the same stale metadata version or value twice.
         """
         deadline = time.monotonic() + self._connection.timeout
         targets = list(targets)
@@ -152,7 +153,7 @@ class Client:
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
         cache = SnapshotCache(len(targets))
         is_held, plan_secs = False, 0.0
-        stale_versions: set[tuple[str, int]] = set()
+        stale_conditions: set[object] = set()
         # An attempt's hold also keeps the updates that the next one reads.
         with contextlib.ExitStack() as previous_stack, contextlib.ExitStack() as stack:
             while True:
@@ -184,10 +185,15 @@ class Client:
                         # conflict too. So only an attempt that was held from its start is final.
                         now = time.monotonic()
                         is_final = isinstance(error, CompactedError) or now > deadline
-                        versions = transaction._metadata_versions
-                        if (is_held and is_final) or not stale_versions.isdisjoint(versions):
+                        versions, values = (
+                            transaction._metadata_versions,
+                            transaction._expected_values,
+                        )
+                        is_repeat = not stale_conditions.isdisjoint([*versions, *values])
+                        if (is_held and is_final) or is_repeat:
                             raise
-                        stale_versions |= self._find_stale_versions(versions)
+                        stale_conditions |= self._find_stale_versions(versions)
+                        stale_conditions |= self._find_stale_values(values)
                         is_held = is_held or is_final or now - started_at >= HOLD_DELAY_SECS
                 request.reserve, request.updates_after = True, timestamp
                 previous_stack.close()
@@ -620,6 +626,14 @@ class Client:
             for name, version in versions
             if self.describe_collection(name).metadata_version != version
         }
+
+    def _find_stale_values(self, values: Sequence[ExpectedValue]) -> set[ExpectedValue]:
+        if not values:
+            return set()
+        rows: dict[tuple[str, bytes], list[tuple[bytes, int]]] = {it[:2]: [] for it in values}
+        for row in self.read(*(Target(table, key=key) for table, key in rows)).rows:
+            rows[row.collection, row.key].append((row.value, row.row_count))
+        return {it for it in values if rows[it[:2]] != ([] if it[2] is None else [(it[2], 1)])}
 
     def _read_updates_or_contents(self, request: api.ReadRequest) -> list[api.ReadResponse]:
         """Reads the contents if the updates above `request.updates_after` are compacted."""

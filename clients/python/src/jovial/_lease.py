@@ -1,14 +1,22 @@
 """Leases, elections, and the holds and write handles under them."""
 
 import contextlib
+import itertools
 import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Self, TypeVar
 
-from jovial._connection import TRANSIENT_ERRORS, Connection, Route, Session, assume_no_effect
-from jovial._errors import FencedError, JovialError
+from jovial._connection import (
+    TRANSIENT_ERRORS,
+    Connection,
+    Response,
+    Route,
+    Session,
+    assume_no_effect,
+)
+from jovial._errors import FencedError, JovialError, UnavailableError
 from jovial._monitor import start_thread
 from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
@@ -21,6 +29,13 @@ if TYPE_CHECKING:
     from jovial._client import Client
 
 T = TypeVar("T")
+HoldChange = (
+    control.AddHoldsRequest
+    | control.DowngradeHoldsRequest
+    | control.SetHoldLagsRequest
+    | control.AdvanceHoldsRequest
+    | control.RemoveHoldsRequest
+)
 
 INACTIVE_TIMEOUT_SECS = 10
 """A lease is given up if its session cannot renew it for this long, since another session may."""
@@ -39,6 +54,8 @@ class LeaseRoute(Route):
         self.connection, self.session, self.grant = connection, session, grant
         self.timeout, self.lease_handle = connection.timeout, grant.lease
         self.has_ended = threading.Event()
+        self._hold_lock = threading.RLock()
+        self._hold_sequences = itertools.count(1)
         self._parent = parent
         self._children: list[weakref.ref[LeaseRoute]] = []
         if parent is not None:
@@ -75,6 +92,21 @@ class LeaseRoute(Route):
         self, idempotency_key: str, attempt_id: str | None = None
     ) -> api.GetOutcomeResponse:
         return self.connection.get_outcome(idempotency_key, attempt_id)
+
+    def change_holds(self, request: HoldChange, response_type: type[Response]) -> Response:
+        """Sends one attempt at a time, each with a sequence that voids the earlier ones."""
+
+        def send_change(session: Session, timeout: float) -> Response:
+            deadline = time.monotonic() + timeout
+            if not self._hold_lock.acquire(timeout=max(timeout, 0)):
+                raise UnavailableError("an earlier hold change of the lease is in progress")
+            try:
+                request.sequence = next(self._hold_sequences)
+                return session.call(request, response_type, deadline - time.monotonic())
+            finally:
+                self._hold_lock.release()
+
+        return self.retry_change(send_change)
 
     def close(self) -> None:
         self._mark_ended()
@@ -203,7 +235,10 @@ class Lease:
             at_least=at_least,
             history_versions=versions,
         )
-        _, response = self._route.query(request, control.AddHoldsResponse)
+        try:
+            response = self._route.change_holds(request, control.AddHoldsResponse)
+        except JovialError as error:
+            raise assume_no_effect(error) from None
         versions = dict(response.history_versions)
         return {
             name: Position(since, {name: versions[name]}) if name in versions else since
@@ -213,12 +248,12 @@ class Lease:
     def downgrade_holds(self, sinces: Mapping[str, int]) -> None:
         """Raises the holds on these collections. A lower timestamp changes nothing."""
         request = control.DowngradeHoldsRequest(lease=self._route.lease_handle, sinces=sinces)
-        self._route.repeat_change(request, control.DowngradeHoldsResponse)
+        self._route.change_holds(request, control.DowngradeHoldsResponse)
 
     def set_hold_lags(self, lags_ms: Mapping[str, int]) -> None:
         """Makes the holds on these collections trail the frontier of `advance_holds`."""
         request = control.SetHoldLagsRequest(lease=self._route.lease_handle, lags_ms=lags_ms)
-        self._route.repeat_change(request, control.SetHoldLagsResponse)
+        self._route.change_holds(request, control.SetHoldLagsResponse)
 
     def advance_holds(
         self, frontier: int, *, limits: Mapping[str, int] | None = None
@@ -230,14 +265,14 @@ class Lease:
         request = control.AdvanceHoldsRequest(
             lease=self._route.lease_handle, frontier=frontier, limits=limits
         )
-        return dict(self._route.repeat_change(request, control.AdvanceHoldsResponse).kept_back)
+        return dict(self._route.change_holds(request, control.AdvanceHoldsResponse).kept_back)
 
     def remove_holds(self, *collections: str) -> None:
         """Releases the holds on these collections, if the lease has them."""
         request = control.RemoveHoldsRequest(
             lease=self._route.lease_handle, collections=collections
         )
-        self._route.repeat_change(request, control.RemoveHoldsResponse)
+        self._route.change_holds(request, control.RemoveHoldsResponse)
 
     def open_writer(self, source: str, *, expected_generation: int | None = None) -> Writer:
         """Opens the write handle of `source`, which fences the previous one.

@@ -18,6 +18,9 @@ PART_BYTES = 1 << 20
 
 WRITE_OVERHEAD_BYTES = 24
 
+ExpectedValue = tuple[str, bytes, bytes | None]
+"""A table, a key, and the value of its only row, or None for no row."""
+
 _Run = tuple[str, api.Operation, list[bytes], list[bytes], list[int]]
 """Consecutive changes of one table with one operation: their keys, values and diffs."""
 
@@ -32,6 +35,7 @@ class Writes:
         self._last_runs: dict[str, _Run] = {}
         self._part_bytes = 0
         self._metadata_versions: list[tuple[str, int]] = []
+        self._expected_values: list[ExpectedValue] = []
         self._is_finished = False
 
     def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
@@ -71,12 +75,14 @@ class Writes:
         self._check_not_finished()
         require_arguments(key=key, value=value)
         self._add_precondition(table=table, key=encode_data(key), value=encode_data(value))
+        self._expected_values.append((table, encode_data(key), encode_data(value)))
 
     def require_absent(self, table: str, key: Data) -> None:
         """Makes the commit raise `ConflictError` if `key` has a row."""
         self._check_not_finished()
         require_arguments(key=key)
         self._add_precondition(table=table, key=encode_data(key), absent=True)
+        self._expected_values.append((table, encode_data(key), None))
 
     def require_unchanged(self, target: Target | str, read_timestamp: int) -> None:
         """Makes the commit raise `ConflictError` if `target` changed after `read_timestamp`."""

@@ -155,3 +155,11 @@ pub fn translate_fenced(error: Error) -> Error {
         _ => error,
     }
 }
+
+/// Like [`translate_fenced`], for a call whose only effect is a hold that its failure releases.
+pub fn translate_query_error(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Indeterminate => Error { kind: ErrorKind::Unavailable, ..error },
+        _ => translate_fenced(error),
+    }
+}

@@ -158,7 +158,7 @@ class WatchFrontiersResponse(_message.Message):
     def __init__(self, indexes: _Optional[_Iterable[int]] = ..., sinces: _Optional[_Iterable[int]] = ..., uppers: _Optional[_Iterable[int]] = ..., history_versions: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class AddHoldsRequest(_message.Message):
-    __slots__ = ("lease", "sinces", "at_least", "history_versions")
+    __slots__ = ("lease", "sinces", "at_least", "history_versions", "sequence")
     class SincesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -177,11 +177,13 @@ class AddHoldsRequest(_message.Message):
     SINCES_FIELD_NUMBER: _ClassVar[int]
     AT_LEAST_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     lease: int
     sinces: _containers.ScalarMap[str, int]
     at_least: bool
     history_versions: _containers.ScalarMap[str, int]
-    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., at_least: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., at_least: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AddHoldsResponse(_message.Message):
     __slots__ = ("sinces", "history_versions")
@@ -206,7 +208,7 @@ class AddHoldsResponse(_message.Message):
     def __init__(self, sinces: _Optional[_Mapping[str, int]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class DowngradeHoldsRequest(_message.Message):
-    __slots__ = ("lease", "sinces")
+    __slots__ = ("lease", "sinces", "sequence")
     class SincesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -216,16 +218,18 @@ class DowngradeHoldsRequest(_message.Message):
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     LEASE_FIELD_NUMBER: _ClassVar[int]
     SINCES_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     lease: int
     sinces: _containers.ScalarMap[str, int]
-    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class DowngradeHoldsResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class SetHoldLagsRequest(_message.Message):
-    __slots__ = ("lease", "lags_ms")
+    __slots__ = ("lease", "lags_ms", "sequence")
     class LagsMsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -235,16 +239,18 @@ class SetHoldLagsRequest(_message.Message):
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     LEASE_FIELD_NUMBER: _ClassVar[int]
     LAGS_MS_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     lease: int
     lags_ms: _containers.ScalarMap[str, int]
-    def __init__(self, lease: _Optional[int] = ..., lags_ms: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, lease: _Optional[int] = ..., lags_ms: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class SetHoldLagsResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class AdvanceHoldsRequest(_message.Message):
-    __slots__ = ("lease", "frontier", "limits")
+    __slots__ = ("lease", "frontier", "limits", "sequence")
     class LimitsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -255,10 +261,12 @@ class AdvanceHoldsRequest(_message.Message):
     LEASE_FIELD_NUMBER: _ClassVar[int]
     FRONTIER_FIELD_NUMBER: _ClassVar[int]
     LIMITS_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     lease: int
     frontier: int
     limits: _containers.ScalarMap[str, int]
-    def __init__(self, lease: _Optional[int] = ..., frontier: _Optional[int] = ..., limits: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, lease: _Optional[int] = ..., frontier: _Optional[int] = ..., limits: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AdvanceHoldsResponse(_message.Message):
     __slots__ = ("kept_back",)
@@ -274,12 +282,14 @@ class AdvanceHoldsResponse(_message.Message):
     def __init__(self, kept_back: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class RemoveHoldsRequest(_message.Message):
-    __slots__ = ("lease", "collections")
+    __slots__ = ("lease", "collections", "sequence")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     lease: int
     collections: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, lease: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ...) -> None: ...
+    sequence: int
+    def __init__(self, lease: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class RemoveHoldsResponse(_message.Message):
     __slots__ = ()

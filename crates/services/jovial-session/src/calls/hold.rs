@@ -9,7 +9,7 @@ use super::{check_entry_count, retry_stale_names, to_read_time};
 use crate::access::Caller;
 use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
 use crate::session::{
-    CallerHold, Session, describe_lease_state, run_under_lease, translate_fenced,
+    CallerHold, Session, describe_lease_state, run_under_lease, translate_query_error,
 };
 
 impl Session {
@@ -35,7 +35,7 @@ impl Session {
             }
             let lease = self.get_lease().await?;
             let (timestamp, hold) =
-                lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
+                lease.hold_timestamp(&collections, time).await.map_err(translate_query_error)?;
             Ok((collections, lease, timestamp, hold))
         })
         .await?;

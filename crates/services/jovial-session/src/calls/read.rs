@@ -23,7 +23,7 @@ use crate::limits::{
     CALLER_TIMEOUT, MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM,
     SMALL_RESPONSE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR,
 };
-use crate::session::{Session, translate_fenced};
+use crate::session::{Session, translate_query_error};
 
 const TARGET_COPY_COUNT: usize = 3;
 /// The pages per partition that a long read has in flight.
@@ -83,7 +83,7 @@ impl Session {
                 result = Box::pin(self.start_read(caller, &request, collections, time)).await;
             }
         }
-        result.map_err(translate_fenced)
+        result.map_err(translate_query_error)
     }
 
     async fn resolve_read_names(
@@ -228,7 +228,7 @@ impl Session {
         let options =
             ListenOptions { history_version: request.history_version, ..ListenOptions::default() };
         let mut listen =
-            lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
+            lease.listen_with(&targets, start, options).await.map_err(translate_query_error)?;
         // What was sent may be lost in a connection that has failed silently.
         listen.set_hold_delay(CALLER_TIMEOUT);
         let (page_budget, prefetch_bytes) =

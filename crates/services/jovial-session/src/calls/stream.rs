@@ -14,7 +14,7 @@ use crate::budget::Permit;
 use crate::deadline::limit_to_deadline;
 use crate::limits::CALLER_TIMEOUT;
 use crate::registry::Registry;
-use crate::session::{CallerHold, Session, translate_fenced};
+use crate::session::{CallerHold, Session, translate_query_error};
 
 pub(super) const STOP_CAUSE: &str = "the session is stopping";
 const HOLD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,7 +77,7 @@ impl Session {
                         interrupted_sources.lock().push(Box::new(producer));
                         Err(describe_interruption(ErrorKind::Unavailable, STOP_CAUSE))
                     },
-                    |result| result.map_err(translate_fenced),
+                    |result| result.map_err(translate_query_error),
                 )
             }
         })

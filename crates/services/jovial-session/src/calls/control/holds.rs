@@ -92,7 +92,8 @@ impl Session {
         caller: &Caller,
         request: &api::AddHoldsRequest,
     ) -> Result<api::AddHoldsResponse> {
-        let api::AddHoldsRequest { lease: handle, sinces, at_least, history_versions } = request;
+        let api::AddHoldsRequest { lease: handle, sinces, at_least, history_versions, .. } =
+            request;
         let entry = self.find_lease(caller, *handle)?;
         let take_permit = |_| self.read_state.take_units(caller, TARGET_OVERHEAD_BYTES);
         let permits = sinces.keys().map(take_permit).collect::<Result<Vec<_>>>()?;
@@ -100,7 +101,7 @@ impl Session {
         let collections = self.resolve_current_collections(caller, &names).await?;
         let collections = apply_history_versions(collections, history_versions);
         let history_versions = self.fetch_source_versions(&collections).await?;
-        let set = &mut *entry.holds.lock().await;
+        let set = &mut *entry.lock_holds(request.sequence).await?;
         let translate = |error| translate_closed(error, &entry.lease, *handle);
         let unheld = names.iter().zip(&collections).filter(|(it, _)| !set.names.contains_key(**it));
         let unheld = Vec::from_iter(unheld.map(|(_, collection)| collection));
@@ -169,7 +170,7 @@ impl Session {
         request: api::DowngradeHoldsRequest,
     ) -> Result<api::DowngradeHoldsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
-        let set = entry.holds.lock().await;
+        let set = entry.lock_holds(request.sequence).await?;
         let sinces = set.resolve_names(&request.sinces, Timestamp)?;
         for (group, sinces) in set.groups.iter().zip(sinces) {
             sinces.iter().for_each(|(collection, since)| group.hold.downgrade(collection, *since));
@@ -184,7 +185,7 @@ impl Session {
         request: api::SetHoldLagsRequest,
     ) -> Result<api::SetHoldLagsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
-        let set = &mut *entry.holds.lock().await;
+        let set = &mut *entry.lock_holds(request.sequence).await?;
         let lags = set.resolve_names(&request.lags_ms, Duration::from_millis)?;
         // An error must leave every group unchanged.
         if let Some((collection, lag)) = lags.iter().flatten().find(|(_, lag)| *lag > MAX_HOLD_LAG)
@@ -220,7 +221,7 @@ impl Session {
         request: api::AdvanceHoldsRequest,
     ) -> Result<api::AdvanceHoldsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
-        let set = entry.holds.lock().await;
+        let set = entry.lock_holds(request.sequence).await?;
         let limits = set.resolve_names(&request.limits, Timestamp)?;
         if set.groups.iter().all(|group| group.watch.is_none()) {
             return Err(Error::invalid("no hold of the lease has a lag: call SetHoldLags first"));
@@ -242,7 +243,7 @@ impl Session {
         request: api::RemoveHoldsRequest,
     ) -> Result<api::RemoveHoldsResponse> {
         let entry = self.find_lease(caller, request.lease)?;
-        let HoldSet { groups, names } = &mut *entry.holds.lock().await;
+        let HoldSet { groups, names } = &mut *entry.lock_holds(request.sequence).await?;
         let mut removed = Vec::from_iter(groups.iter().map(|_| Vec::new()));
         for held in request.collections.iter().filter_map(|name| names.remove(name)) {
             removed[held.group_index].push(held.collection);

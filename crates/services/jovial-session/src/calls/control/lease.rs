@@ -13,6 +13,7 @@ use futures::FutureExt;
 use jovial_api as api;
 use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Result};
 use parking_lot::Mutex;
+use tokio::sync::{MappedMutexGuard, MutexGuard};
 use tokio::time::Instant;
 
 use super::holds::HoldSet;
@@ -36,11 +37,26 @@ pub struct CallerLease {
     duration: Duration,
     /// The handle of the lease that won this one in an election.
     parent_handle: Option<u64>,
-    pub(super) holds: tokio::sync::Mutex<HoldSet>,
+    /// The holds, and the sequence of their latest change.
+    holds: tokio::sync::Mutex<(HoldSet, u64)>,
     pub(super) writers: Mutex<WriterSet>,
 }
 
 impl CallerLease {
+    /// Begins the hold change `sequence`. Fails with `conflict` if a later one has begun.
+    pub(super) async fn lock_holds(&self, sequence: u64) -> Result<MappedMutexGuard<'_, HoldSet>> {
+        let mut guard = self.holds.lock().await;
+        let (_, latest_sequence) = &mut *guard;
+        if sequence < *latest_sequence {
+            let message = format!(
+                "the lease has had a later hold change: sequence={sequence}, latest_sequence={latest_sequence}"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        *latest_sequence = sequence;
+        Ok(MutexGuard::map(guard, |(holds, _)| holds))
+    }
+
     /// Ends the lease and its children at once, and tells the store in the background.
     fn close_in_background(&self) {
         if !has_ended(&self.lease) {
