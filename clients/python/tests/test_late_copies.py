@@ -107,6 +107,48 @@ def run_steps(
 
 
 @pytest.mark.parametrize("seed", range(2))
+def test_keep_holds_despite_late_copies(
+    network: Network, client: jovial.Client, table: str, seed: int
+) -> None:
+    names = [f"{table}-{index}" for index in range(2)]
+    client.create_collections(*names, retention_ms=TTL_MS)
+    sinces: dict[str, int] = {}
+    lags_ms: dict[str, int] = {}
+
+    def find_hold(name: str) -> int | None:
+        """Neither call changes a hold."""
+        try:
+            lease.downgrade_holds({name: 0})
+        except jovial.NotFoundError:
+            return None
+        return lease.add_holds({name: 0}, at_least=True)[name]
+
+    def run_step(generator: random.Random) -> None:
+        assert {name: find_hold(name) for name in names} == {it: sinces.get(it) for it in names}
+        name, now = generator.choice(names), client.read(table).timestamp
+        operation = generator.choice(["remove", "downgrade", "set_lag", "advance"])
+        if name not in sinces:
+            sinces.update(lease.add_holds({name: generator.randint(start, now)}))
+        elif operation == "remove":
+            lease.remove_holds(name)
+            del sinces[name]
+            lags_ms.pop(name, None)
+        elif operation == "downgrade":
+            lease.downgrade_holds({name: now})
+            sinces[name] = max(sinces[name], now)
+        elif operation == "set_lag" or not lags_ms:
+            lags_ms[name] = generator.randrange(20)
+            lease.set_hold_lags({name: lags_ms[name]})
+        else:
+            lease.advance_holds(now)
+            sinces.update({it: max(sinces[it], now - lag * 1000) for it, lag in lags_ms.items()})
+
+    start = client.read(*names).timestamp
+    with client.open_lease("holder") as lease:
+        run_steps(network, seed, STEP_COUNT, run_step)
+
+
+@pytest.mark.parametrize("seed", range(2))
 def test_resolve_appends_despite_late_advances(
     network: Network, client: jovial.Client, source: str, seed: int
 ) -> None:
@@ -161,6 +203,45 @@ def test_complete_unanswered_advance_before_append(
         finally:
             has_appended.set()
         assert advance.result() == {}
+
+
+def test_keep_savepoint_despite_late_copies(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    expected = client.create_savepoint(f"{table}-savepoint", table, ttl_ms=TTL_MS)
+
+    def run_step(generator: random.Random) -> None:
+        nonlocal expected
+        assert client.get_savepoint(expected.name).since == expected.since
+        freshness: Any = generator.choice(["latest", "available"])
+        ttl_ms = generator.choice([None, TTL_MS])
+        expected = client.advance_savepoint(expected.name, freshness=freshness, ttl_ms=ttl_ms)
+
+    run_steps(network, 0, 10, run_step)
+
+
+def test_send_new_time_to_live_once(network: Network, client: jovial.Client, table: str) -> None:
+    name = client.create_savepoint(f"{table}-savepoint", table, ttl_ms=TTL_MS).name
+    network.choose_fault = lambda it: "response" if getattr(it, "ttl_ms", 0) else None
+    with pytest.raises(jovial.IndeterminateError):
+        client.advance_savepoint(name, ttl_ms=2 * TTL_MS)
+    assert len(network.copies) == 2, "one dry run and one advance"
+    assert client.get_savepoint(name).ttl_ms == 2 * TTL_MS
+
+
+def test_keep_replica_count_despite_late_copies(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    name, expected = table.partition("/")[0], 1
+
+    def run_step(generator: random.Random) -> None:
+        nonlocal expected
+        counts = [it.replica_count for it in client.list_clusters() if it.name == name]
+        assert counts == [expected][: expected > 1]
+        client.set_replica_count(name, expected := generator.randint(1, 3))
+
+    run_steps(network, 0, 15, run_step)
+    client.set_replica_count(name, 1)
 
 
 def test_end_children_and_streams_of_lease_whose_close_is_lost(

@@ -159,6 +159,23 @@ impl Client {
         time: ReadTime,
         ttl: Option<Duration>,
     ) -> Result<Savepoint> {
+        let (savepoint, _hold) = self.plan_savepoint_advance(name, time).await?;
+        let (name, since) = (name.to_owned(), savepoint.since);
+        let collections = savepoint.collections.iter().map(Collection::id).collect();
+        let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
+        self.change_catalog(mutation).await?;
+        let ttl = ttl.unwrap_or(savepoint.ttl);
+        Ok(Savepoint { ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
+    }
+
+    /// Changes nothing, and returns the savepoint with the `since` that an advance to `time` would give
+    /// it, and a hold there. Fails as [`Self::advance_savepoint`] does.
+    #[doc(hidden)]
+    pub async fn plan_savepoint_advance(
+        &self,
+        name: &str,
+        time: ReadTime,
+    ) -> Result<(Savepoint, ReadHold)> {
         let savepoint = self.find_savepoint(name).await?;
         match time {
             ReadTime::At(since) if since < savepoint.since => {
@@ -174,13 +191,8 @@ impl Client {
             }
             _ => drop(self.describe_live_collections(&savepoint.collections).await?),
         }
-        let (since, _hold) = self.hold_readable_timestamp(&savepoint.collections, time).await?;
-        let (name, since) = (name.to_owned(), since.max(savepoint.since));
-        let collections = savepoint.collections.iter().map(Collection::id).collect();
-        let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
-        self.change_catalog(mutation).await?;
-        let ttl = ttl.unwrap_or(savepoint.ttl);
-        Ok(Savepoint { since, ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
+        let (since, hold) = self.hold_readable_timestamp(&savepoint.collections, time).await?;
+        Ok((Savepoint { since: since.max(savepoint.since), ..savepoint }, hold))
     }
 
     /// Releases the history that the savepoint keeps. Fails with `NotFound` if it has expired.

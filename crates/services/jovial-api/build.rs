@@ -60,6 +60,8 @@ const NON_NULL_FIELDS: &[&str] = &[
     "name",
     "position",
     "expected_generation",
+    "expected_epoch",
+    "issued_at",
     "readable_from",
 ];
 

@@ -19,7 +19,7 @@ from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_reque
 from jovial._lease import Lease, LeaseRoute
 from jovial._listen_hold import ListenHold
 from jovial._monitor import start_thread
-from jovial._savepoint import Savepoint, decode_savepoint
+from jovial._savepoint import Savepoint, advance_savepoint, decode_savepoint
 from jovial._snapshot_cache import SnapshotCache
 from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
@@ -371,7 +371,7 @@ class Client:
             freshness=f"FRESHNESS_{freshness.upper()}",
             ttl_ms=ttl_ms,
         )
-        return decode_savepoint(self._connection.repeat_change(request, api.Savepoint))
+        return advance_savepoint(self._connection, request)
 
     def get_savepoint(self, name: str) -> Savepoint:
         """Raises `NotFoundError` once it has expired, and `CompactedError` if it is outdated."""
@@ -521,6 +521,7 @@ class Client:
     def set_replica_count(self, cluster: str, replica_count: int) -> None:
         """Has `replica_count` workers maintain each view of `cluster`."""
         request = api.SetReplicaCountRequest(cluster=cluster, replica_count=replica_count)
+        request.issued_at = self._fetch_timestamp()
         self._connection.repeat_change(request, api.SetReplicaCountResponse)
 
     def list_clusters(self) -> list[Cluster]:
@@ -619,6 +620,10 @@ class Client:
             with contextlib.suppress(JovialError):
                 release = api.ReleaseReservationRequest(reservation=reservation)
                 query(release, api.ReleaseReservationResponse, timeout)
+
+    def _fetch_timestamp(self) -> int:
+        """Returns the current timestamp, which is what an empty commit has."""
+        return self._connection.query(api.CommitRequest(), api.CommitResponse)[1].timestamp
 
     def _find_stale_versions(self, versions: Iterable[tuple[str, int]]) -> set[tuple[str, int]]:
         return {

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from jovial._connection import Connection
+from jovial._errors import InvalidError
 from jovial._types import Position
 from jovial.v1 import session_pb2 as api
 
@@ -27,3 +29,29 @@ def decode_savepoint(message: api.Savepoint) -> Savepoint:
         remaining_ttl_ms=message.remaining_ttl_ms,
         is_outdated=message.is_outdated,
     )
+
+
+def advance_savepoint(connection: Connection, request: api.AdvanceSavepointRequest) -> Savepoint:
+    """Picks the timestamp first, since a late copy of an advance to a given one moves nothing."""
+    if request.HasField("timestamp") and not request.HasField("ttl_ms"):
+        return decode_savepoint(connection.repeat_change(request, api.Savepoint))
+    dry_run = api.AdvanceSavepointRequest(is_dry_run=True)
+    dry_run.MergeFrom(request)
+    dry_run.ClearField("ttl_ms")
+    _, plan = connection.query(dry_run, api.Savepoint)
+    while True:
+        advance = api.AdvanceSavepointRequest(name=request.name, timestamp=plan.since)
+        send_advance = connection.repeat_change
+        if request.HasField("ttl_ms") and request.ttl_ms != plan.ttl_ms:
+            # A late copy would replace the time to live of a later call, so it is not repeated.
+            advance.ttl_ms, send_advance = request.ttl_ms, connection.mutate
+        try:
+            return decode_savepoint(send_advance(advance, api.Savepoint))
+        except InvalidError:
+            # Another caller may have moved it past the picked timestamp.
+            if request.HasField("timestamp"):
+                raise
+            _, current = connection.query(api.GetSavepointRequest(name=plan.name), api.Savepoint)
+            if current.since <= plan.since:
+                raise
+            plan = current

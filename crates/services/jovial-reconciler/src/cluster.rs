@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use jovial_client::{Client, Error, Lease, OwnerKind, ReadTarget, Result, Snapshot, Transaction};
+use jovial_client::{
+    Client, Error, Lease, OwnerKind, ReadTarget, Result, Snapshot, Timestamp, Transaction,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::ViewState;
 use crate::catalog::{ensure_table, list_records, read_records, replace_contents};
-use crate::definition::{encode_record, get_clusters_table_spec, validate_cluster_name};
+use crate::definition::{
+    decode_records, encode_record, get_clusters_table_spec, validate_cluster_name,
+};
 use crate::view_state::Observation;
 
 pub(crate) const DEFAULT_REPLICA_COUNT: usize = 1;
@@ -19,6 +23,9 @@ const MAX_REPLICA_COUNT: usize = 16;
 pub(crate) struct ClusterSettings {
     pub cluster: String,
     pub replica_count: usize,
+    /// Above the issue time of every call that began before the one that wrote the row.
+    #[serde(default)]
+    pub changed_at: Timestamp,
 }
 
 /// A compute cluster that has a controller, a worker, a view or a setting.
@@ -44,6 +51,17 @@ pub struct ClusterStatus {
 
 /// Has `replica_count` workers maintain each view of `cluster`, which need not be running.
 pub async fn set_replica_count(lease: &Lease, cluster: &str, replica_count: usize) -> Result<()> {
+    set_issued_replica_count(lease, cluster, replica_count, None).await
+}
+
+/// Like [`set_replica_count`] for a request that was issued at the timestamp `issued_at`. A count that
+/// has been set since then stays, as if this request had come just before it.
+pub async fn set_issued_replica_count(
+    lease: &Lease,
+    cluster: &str,
+    replica_count: usize,
+    issued_at: Option<Timestamp>,
+) -> Result<()> {
     validate_cluster_name(cluster)?;
     if !(1..=MAX_REPLICA_COUNT).contains(&replica_count) {
         return Err(Error::invalid(format!(
@@ -51,11 +69,15 @@ pub async fn set_replica_count(lease: &Lease, cluster: &str, replica_count: usiz
         )));
     }
     let table = ensure_table(lease.client(), get_clusters_table_spec()).await?;
-    let settings = (replica_count != DEFAULT_REPLICA_COUNT)
-        .then(|| ClusterSettings { cluster: cluster.into(), replica_count });
     let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        let rows = settings.iter().map(|it| (cluster.as_bytes(), encode_record(it)));
-        Ok(replace_contents(transaction, &table, snapshot, rows))
+        let current = decode_records::<ClusterSettings>(snapshot.rows(0));
+        if current.iter().all(|it| issued_at.is_none_or(|issued_at| it.changed_at <= issued_at)) {
+            let changed_at = snapshot.timestamp().next();
+            let settings = ClusterSettings { cluster: cluster.into(), replica_count, changed_at };
+            let row = (cluster.as_bytes(), encode_record(&settings));
+            replace_contents(transaction, &table, snapshot, [row].into_iter());
+        }
+        Ok(())
     };
     lease.read_then_write(&[ReadTarget::key(&table, cluster.as_bytes())], plan).await.map(drop)
 }
@@ -69,7 +91,7 @@ pub async fn list_clusters(client: &Client) -> Result<Vec<ClusterStatus>> {
     let (observation, membership) =
         tokio::try_join!(Observation::collect(client, &records), membership.next_membership())?;
     let mut clusters = BTreeMap::new();
-    for settings in settings {
+    for settings in settings.into_iter().filter(|it| it.replica_count != DEFAULT_REPLICA_COUNT) {
         ensure_cluster(&mut clusters, &settings.cluster).replica_count = settings.replica_count;
     }
     for member in membership.members.iter().filter(|member| !member.is_leaving) {

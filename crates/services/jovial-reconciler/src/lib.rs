@@ -35,7 +35,7 @@ pub use catalog::{
     DefinitionHistory, ViewSpec, create_views, define_views, ensure_table, list_assignments,
     list_views, repair_views,
 };
-pub use cluster::{ClusterStatus, list_clusters, set_replica_count};
+pub use cluster::{ClusterStatus, list_clusters, set_issued_replica_count, set_replica_count};
 pub use controller::run_controller;
 pub use definition::{
     Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,

@@ -518,16 +518,18 @@ class CreateSavepointRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class AdvanceSavepointRequest(_message.Message):
-    __slots__ = ("name", "timestamp", "freshness", "ttl_ms")
+    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     name: str
     timestamp: int
     freshness: Freshness
     ttl_ms: int
-    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    is_dry_run: bool
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ...) -> None: ...
 
 class GetSavepointRequest(_message.Message):
     __slots__ = ("name",)
@@ -696,16 +698,18 @@ class CreateViewResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ReplaceViewRequest(_message.Message):
-    __slots__ = ("name", "op", "inputs", "plan")
+    __slots__ = ("name", "op", "inputs", "plan", "issued_at")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     INPUTS_FIELD_NUMBER: _ClassVar[int]
     PLAN_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
     op: str
     inputs: _containers.RepeatedScalarFieldContainer[str]
     plan: str
-    def __init__(self, name: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class ReplaceViewResponse(_message.Message):
     __slots__ = ("is_replaced",)
@@ -754,12 +758,14 @@ class ListViewsResponse(_message.Message):
     def __init__(self, views: _Optional[_Iterable[_Union[View, _Mapping]]] = ...) -> None: ...
 
 class SetReplicaCountRequest(_message.Message):
-    __slots__ = ("cluster", "replica_count")
+    __slots__ = ("cluster", "replica_count", "issued_at")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     replica_count: int
-    def __init__(self, cluster: _Optional[str] = ..., replica_count: _Optional[int] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, cluster: _Optional[str] = ..., replica_count: _Optional[int] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class SetReplicaCountResponse(_message.Message):
     __slots__ = ()

@@ -38,7 +38,10 @@ impl Session {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
         let ttl = request.ttl_ms.map(Duration::from_millis);
-        let savepoint = self.client.advance_savepoint(&request.name, time, ttl).await;
+        let savepoint = match request.is_dry_run {
+            true => self.client.plan_savepoint_advance(&request.name, time).await.map(|(it, _)| it),
+            false => self.client.advance_savepoint(&request.name, time, ttl).await,
+        };
         Ok(to_api_savepoint(caller, savepoint.map_err(translate_fenced)?))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_api as api;
-use jovial_client::{Error, Result, split_collection_name};
+use jovial_client::{Error, Result, Timestamp, split_collection_name};
 use jovial_reconciler::{ExternalWorkload, ViewSpec, ViewStatus, Workload};
 
 use crate::access::Caller;
@@ -53,7 +53,7 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         caller.authorize_collections(&request.inputs)?;
         let _permit = self.take_name_memory(caller, &request.inputs)?;
-        let api::ReplaceViewRequest { name, op, inputs, plan } = request;
+        let api::ReplaceViewRequest { name, op, inputs, plan, .. } = request;
         let (plan, workload) = self.select_plan(op, plan)?;
         let lease = self.get_lease().await?;
         let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
@@ -119,7 +119,9 @@ impl Session {
         caller.authorize_compute_clusters()?;
         let (lease, count) = (self.get_lease().await?, request.replica_count as usize);
         let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
-        let set = jovial_reconciler::set_replica_count(&lease, &request.cluster, count);
+        let issued_at = request.issued_at.map(Timestamp);
+        let set =
+            jovial_reconciler::set_issued_replica_count(&lease, &request.cluster, count, issued_at);
         set.await.map_err(translate_fenced)?;
         Ok(api::SetReplicaCountResponse {})
     }
