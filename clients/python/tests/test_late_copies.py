@@ -229,6 +229,22 @@ def test_send_new_time_to_live_once(network: Network, client: jovial.Client, tab
     assert client.get_savepoint(name).ttl_ms == 2 * TTL_MS
 
 
+def test_keep_stream_open_despite_late_copies(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    streams: list[jovial.OrderedStream] = []
+
+    def run_step(_: random.Random) -> None:
+        if streams:
+            with streams[-1] as stream, stream.transaction() as transaction:
+                transaction.write(table, "key", "")
+        streams.append(client.open_stream(f"{table}-stream"))
+        assert streams[-1].position.transaction_count == len(streams) - 1
+
+    run_steps(network, 0, 10, run_step)
+    streams[-1].close()
+
+
 def test_keep_replica_count_despite_late_copies(
     network: Network, client: jovial.Client, table: str
 ) -> None:

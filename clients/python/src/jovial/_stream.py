@@ -1,5 +1,6 @@
 """Ordered streams: transactions that are submitted without waiting, and commit in order."""
 
+import functools
 import threading
 import weakref
 from collections.abc import Iterator
@@ -7,8 +8,14 @@ from typing import NamedTuple, Self
 
 import grpc
 
-from jovial._connection import Route, Session
-from jovial._errors import IndeterminateError, InvalidError, JovialError
+from jovial._connection import TRANSIENT_ERRORS, Route, Session, assume_no_effect
+from jovial._errors import (
+    ConflictError,
+    IndeterminateError,
+    InvalidError,
+    JovialError,
+    UnavailableError,
+)
 from jovial._monitor import start_thread
 from jovial._transaction import HEARTBEAT_INTERVAL_SECS
 from jovial._types import Data, encode_data
@@ -116,6 +123,27 @@ class _OrderedCall:
                 self._condition.notify_all()
 
 
+def _open_call(options: api.StreamOptions, session: Session, timeout: float) -> _OrderedCall:
+    """Names the opening that it fences, so that it cannot fence a later one if it is delayed."""
+    if not options.HasField("name"):
+        return _OrderedCall(session, options)
+    attempt = api.StreamOptions(expected_epoch=0)
+    attempt.MergeFrom(options)
+    try:
+        request = api.DescribeCollectionRequest(name=options.name)
+        description = session.call(request, api.DescribeCollectionResponse, timeout)
+        attempt.expected_epoch = description.metadata_version
+    except TRANSIENT_ERRORS as error:
+        raise assume_no_effect(error) from None
+    except JovialError:
+        # The opening creates the table, or reports why it cannot.
+        pass
+    try:
+        return _OrderedCall(session, attempt)
+    except ConflictError as error:
+        raise UnavailableError(f"other writers keep opening the stream: {error}") from None
+
+
 class StreamTransaction(Writes):
     """Is submitted when its block ends without an error.
 
@@ -192,7 +220,7 @@ class OrderedStream:
 
     def __init__(self, route: Route, options: api.StreamOptions) -> None:
         self._route = route
-        self._call = route.retry(lambda session, _: _OrderedCall(session, options))
+        self._call = route.retry_change(functools.partial(_open_call, options))
         self._partial_transaction: StreamTransaction | None = None
         self.position = self._call.position
         # A finalizer must take no lock. The call notices this at its next heartbeat.

@@ -233,6 +233,7 @@ class Transaction(Writes):
 
     def _commit_stream(self) -> api.CommitResponse:
         assert self._stream is not None
+        self._route.check_lease()
         self._request.is_last = True
         self._stream.send_part(self._request)
         try:

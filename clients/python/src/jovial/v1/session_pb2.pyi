@@ -161,16 +161,18 @@ class CommitResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class StreamOptions(_message.Message):
-    __slots__ = ("name", "allows_merging", "accepts_loss", "lease")
+    __slots__ = ("name", "allows_merging", "accepts_loss", "lease", "expected_epoch")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOWS_MERGING_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_LOSS_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_EPOCH_FIELD_NUMBER: _ClassVar[int]
     name: str
     allows_merging: bool
     accepts_loss: bool
     lease: int
-    def __init__(self, name: _Optional[str] = ..., allows_merging: _Optional[bool] = ..., accepts_loss: _Optional[bool] = ..., lease: _Optional[int] = ...) -> None: ...
+    expected_epoch: int
+    def __init__(self, name: _Optional[str] = ..., allows_merging: _Optional[bool] = ..., accepts_loss: _Optional[bool] = ..., lease: _Optional[int] = ..., expected_epoch: _Optional[int] = ...) -> None: ...
 
 class CommitOrderedRequest(_message.Message):
     __slots__ = ("options", "transactions")

@@ -34,13 +34,21 @@ impl Session {
         let mut requests = requests.boxed();
         let first = requests.try_next().await?;
         let mut first = first.ok_or_else(|| Error::invalid("the stream has no message"))?;
-        let api::StreamOptions { name, allows_merging, accepts_loss, lease: handle } =
-            first.options.take().unwrap_or_default();
+        let api::StreamOptions {
+            name,
+            allows_merging,
+            accepts_loss,
+            lease: handle,
+            expected_epoch,
+        } = first.options.take().unwrap_or_default();
         caller.authorize_collections(name.as_slice())?;
         let lease = self.choose_lease(caller, handle).await?;
         let options = StreamOptions { name, allows_merging, accepts_loss };
-        let stream =
-            lease.lease.open_stream(options).await.map_err(|it| lease.translate_error(it))?;
+        let stream = match expected_epoch {
+            Some(epoch) => lease.lease.open_stream_if(options, epoch).await,
+            None => lease.lease.open_stream(options).await,
+        };
+        let stream = stream.map_err(|error| lease.translate_error(error))?;
         let position = Some(api::StreamPosition {
             transaction_count: stream.position().transaction_count,
             token: stream.position().token.clone(),
