@@ -116,6 +116,7 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
             }
             Profile::Recovery => workload::run_recovery_workload(simulation, history).await,
             Profile::PartialRecovery => workload::run_partial_recovery_workload(simulation).await,
+            Profile::Names => workload::run_names_workload(simulation).await,
             Profile::Burst => burst = Some(workload::run_burst_workload(simulation, history).await),
             Profile::Failover => {
                 failover = Some(workload::run_failover_workload(simulation, history).await)

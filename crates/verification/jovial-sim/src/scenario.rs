@@ -32,6 +32,8 @@ pub enum Profile {
     /// Steady load, while the busiest node has the fault `crash`, `pause` or `slow-node` and then
     /// returns. No seed selects it.
     Failover,
+    /// Like `Store`, with swaps, renames and drops beside calls by name. No seed selects it.
+    Names,
 }
 
 /// The uppers to which writers advance a source.
@@ -180,7 +182,7 @@ impl Scenario {
             Profile::PartialRecovery => &[Fault::LossyNetwork, Fault::ResetClients],
             Profile::LostNode | Profile::Burst => &[Fault::StepClock, Fault::ResetClients],
             Profile::Failover => &[Fault::Crash, Fault::Pause, Fault::SlowNode],
-            Profile::Store | Profile::Replica => Fault::ALL,
+            Profile::Store | Profile::Replica | Profile::Names => Fault::ALL,
         };
         let mut faults: Vec<Fault> =
             candidates.iter().copied().filter(|_| random.random_bool(0.5)).collect();
@@ -191,6 +193,7 @@ impl Scenario {
             // A rebuilt authority waits for 12 of these seconds.
             Profile::Recovery => (18, &[1000], &[20, 60]),
             Profile::LostNode | Profile::PartialRecovery => (12, &[2000], &[100, 300]),
+            Profile::Names => (6, &[500, 1200, 3000], &[100]),
             Profile::Burst | Profile::Failover => (50, &[2000], &[300]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),

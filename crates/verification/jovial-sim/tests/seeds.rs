@@ -49,6 +49,20 @@ fn replay_seed_exactly() {
 }
 
 #[test]
+fn give_each_name_one_owner_at_each_timestamp() {
+    let summaries = run_seeds(Profile::Names, None, 20);
+    for name in [
+        "holds that passed to a new name",
+        "reads at the last use of a former owner",
+        "reads of dropped tables by name",
+        "renames during a drop",
+        "swaps",
+    ] {
+        assert_covered(&summaries, name);
+    }
+}
+
+#[test]
 fn keep_promises_under_overlapping_faults() {
     let mut summaries = run_seeds(Profile::Store, None, 40);
     assert!(sum_counts(&summaries, |summary| summary.coverage.indeterminate_writes) > 0);
