@@ -76,9 +76,8 @@ impl ResolvedName {
         let Some(naming) = entry.naming.as_ref().filter(|it| it.version > self.version) else {
             return;
         };
-        // Whichever rename is pending, `renamed_at` is that of the one before it.
-        if naming.pending_name.is_none() && naming.former_version == self.version {
-            self.kept_through.store(naming.renamed_at.0, Ordering::Relaxed);
+        if let Some(end) = naming.find_name_end(self.version) {
+            self.kept_through.store(end.0, Ordering::Relaxed);
         }
         if entry.get_pending_name().is_none() || naming.former_version > self.version {
             self.is_lost.store(true, Ordering::Release);

@@ -183,7 +183,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             metadata: "m".into(),
             name_version: 0,
         }),
-        mutate(Mutation::ShareWriter { source: collection, generation: 1 }),
+        mutate(Mutation::ShareWriter { source: collection, generation: 1, name_version: None }),
         mutate(Mutation::Stage { collection, stage: 1, rows: create_rows() }),
         mutate(Mutation::StageUpdates {
             collection,

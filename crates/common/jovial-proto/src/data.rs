@@ -235,7 +235,9 @@ pub enum Mutation {
     AdvanceSources(Vec<SourceAdvance>),
     /// Lets any lease append under `generation`. Refused with `conflict` unless that is the current
     /// one, and is the lease's own or shared already. Returns `Writers`.
-    ShareWriter { source: CollectionId, generation: u64 },
+    ///
+    /// `name_version` is as in [`HoldNameVersions`]. With it, a rename fences the generation even if it is derived.
+    ShareWriter { source: CollectionId, generation: u64, name_version: Option<u64> },
 }
 
 impl Mutation {

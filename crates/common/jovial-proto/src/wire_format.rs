@@ -9,6 +9,7 @@ pub static WIRE_FORMAT: FormatHistory = FormatHistory::new(
         ("CollectionDescription.shared_loss_end", FieldRule::Discardable),
         ("Mutation.AcquireHolds.name_versions", FieldRule::Discardable),
         ("Mutation.AcquireSkippableHolds.name_versions", FieldRule::Discardable),
+        ("Mutation.ShareWriter.name_version", FieldRule::Discardable),
         ("NodeStatus.timeline_sample", FieldRule::Discardable),
         ("ReadTarget.is_version_implicit", FieldRule::Discardable),
     ],

@@ -83,8 +83,8 @@ impl Client {
         }
     }
 
-    /// Fails with `NotFound` if one of `collections` is dropped.
-    pub(crate) async fn describe_live_collections(
+    /// Like [`Self::describe_collections`], but fails with `NotFound` if one is dropped or has lost its name.
+    pub async fn describe_live_collections(
         &self,
         collections: &[Collection],
     ) -> Result<Vec<CollectionDescription>> {

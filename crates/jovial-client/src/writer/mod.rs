@@ -127,13 +127,21 @@ impl Lease {
     pub async fn join_writer(&self, source: &Collection, generation: u64) -> Result<WriteHandle> {
         self.client().check_kind(source, CollectionKind::Source).await?;
         source.mark_observed();
+        // The store would take the request of the opener's own lease for that of `share`.
+        let sources = std::slice::from_ref(source);
+        if !self.client().describe_live_collections(sources).await?[0].is_writer_shared {
+            let message =
+                format!("the write handle of {source} is not shared: generation={generation}");
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
         let upper = self.share_generation(source, generation).await?;
         Ok(WriteHandle::new(self, source, generation, upper))
     }
 
     /// Returns the upper of `source`.
     async fn share_generation(&self, source: &Collection, generation: u64) -> Result<Timestamp> {
-        let mutation = Mutation::ShareWriter { source: source.id(), generation };
+        let name_version = (!source.follows_renames()).then(|| source.get_name_version());
+        let mutation = Mutation::ShareWriter { source: source.id(), generation, name_version };
         let outcome = self.mutate_collection(source, mutation, self.client().get_deadline()).await;
         let writers = extract_response!(outcome?, Outcome::Writers(writers) => writers)?;
         Ok(writers.first().map_or(Timestamp::MIN, |(_, upper)| *upper))
@@ -155,9 +163,13 @@ impl Lease {
         let (deadline, may_have_effect) = (self.client().get_deadline(), &AtomicBool::new(false));
         let open = |partition, indexes: Vec<usize>| async move {
             let sources = Vec::from_iter(indexes.into_iter().map(|index| &sources[index]));
-            // The request has no name versions, so a renamed source needs its current generation.
-            let renamed = sources.iter().filter(|it| it.has_been_renamed()).copied().cloned();
-            let renamed = Vec::from_iter(renamed);
+            // The request has no name versions, so a renamed source needs its current generation. The
+            // caller's generation may be from after a rename, so the description then checks the name.
+            let needs_description = |it: &&&Collection| {
+                it.has_been_renamed() || (expected_generation.is_some() && !it.follows_renames())
+            };
+            let renamed =
+                Vec::from_iter(sources.iter().filter(needs_description).copied().cloned());
             let descriptions = self.client().describe_live_collections(&renamed).await?;
             let mut generations = descriptions.iter().map(|it| it.writer.map_or(0, |it| it.0));
             let choose_generation = |source: &&Collection| {

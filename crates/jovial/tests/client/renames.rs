@@ -91,6 +91,8 @@ async fn refuse_each_call_through_a_stale_name() {
             "call_index={call_index}"
         );
     }
+    // The number of swaps so far is odd.
+    fixture.swap_pair();
     for name in NAMES {
         assert_eq!(fixture.cluster.read_keys(name), [name]);
     }
@@ -406,4 +408,41 @@ async fn pass_a_hold_to_the_new_name() {
     assert_eq!((hold.get_since(&renamed[0]), fixture.count_holds().await), (Some(since), 1));
     hold.remove(&renamed).await.unwrap();
     assert_eq!(fixture.count_holds().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn give_no_writer_by_name_access_to_a_swapped_source() {
+    let fixture = Fixture::start().await;
+    let lease = &fixture.lease;
+    let source = fixture.create(CollectionSpec::source(NAMES[0])).await;
+    fixture.create(CollectionSpec::source(NAMES[1])).await;
+    let other_client = fixture.connect().await;
+    let other_lease = other_client.open_lease(LeaseOptions::new(OwnerKind::Client, "other")).await;
+    let (other_lease, stale) =
+        (other_lease.unwrap(), other_client.resolve_collection(NAMES[0]).await.unwrap());
+    let writer = lease.open_writer(&source).await.unwrap().mark_derived();
+    assert_error_kind(lease.join_writer(&source, writer.generation()).await, ErrorKind::Conflict);
+    writer.share().await.unwrap();
+    let upper = fixture.client.get_timestamp().await.unwrap();
+    writer.begin_append().compare_and_append(Timestamp::MIN, upper).await.unwrap();
+    fixture.swap_pair();
+
+    let append = writer.begin_append().compare_and_append(upper, upper.next()).await;
+    assert_error_kind(append.map_err(Into::into), ErrorKind::Fenced);
+    let successor = lease.open_writer(&fixture.resolve(NAMES[1]).await).await.unwrap();
+    successor.share().await.unwrap();
+    assert_renamed(other_lease.open_writer_if(&stale, successor.generation()).await);
+    assert_renamed(lease.join_writer(&source, successor.generation()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_the_times_before_several_renames() {
+    let fixture = Fixture::start().await;
+    let [table, _] = fixture.create_pair().await;
+    let before = fixture.client.get_timestamp().await.unwrap();
+    fixture.swap_pair();
+    let between = fixture.client.get_timestamp().await.unwrap();
+    fixture.cluster.run(&["collection", "rename", NAMES[1], "t/c"]);
+    assert_eq!(fixture.read_keys(&table, ReadTime::At(before)).await.unwrap(), ["t/a"]);
+    assert_renamed(fixture.read_keys(&table, ReadTime::At(between)).await);
 }

@@ -271,9 +271,19 @@ pub struct Naming {
     pub renamed_at: Timestamp,
     /// Another collection may have had the current name until `renamed_at`.
     pub is_reused: bool,
+    /// The `former_version` and `renamed_at` of the last few renames before the latest, oldest first.
+    pub earlier_renames: Vec<(u64, Timestamp)>,
 }
 
 impl Naming {
+    /// Returns the last timestamp of the name that had `name_version`, if a rename is known to have ended it.
+    pub fn find_name_end(&self, name_version: u64) -> Option<Timestamp> {
+        // While a rename is pending, `renamed_at` is that of the one before it.
+        let latest = self.pending_name.is_none().then_some((self.former_version, self.renamed_at));
+        let mut renames = self.earlier_renames.iter().copied().chain(latest);
+        renames.find(|(version, _)| *version == name_version).map(|(_, end)| end)
+    }
+
     /// Returns 0 for a collection that was never renamed.
     pub fn get_version(naming: &Option<Arc<Self>>) -> u64 {
         naming.as_ref().map_or(0, |naming| naming.version)

@@ -121,9 +121,13 @@ impl Session {
         request: api::DescribeCollectionRequest,
     ) -> Result<api::DescribeCollectionResponse> {
         let _permit = self.read_state.take_units(caller, DESCRIPTION_BYTES)?;
-        let collection =
-            self.resolve_current_collections(caller, &[&request.name]).await?.remove(0);
-        let description = self.client.describe_collection(&collection).await?;
+        let (collection, description) = retry_stale_names(|| async {
+            let collection = self.resolve_collection(caller, &request.name).await?;
+            let collections = std::slice::from_ref(&collection);
+            let description = self.client.describe_live_collections(collections).await?.remove(0);
+            Ok((collection, description))
+        })
+        .await?;
         if description.metadata.len() > SMALL_RESPONSE_BYTES {
             self.connection_backlog.check_capacity(caller)?;
         }

@@ -26,6 +26,9 @@ use super::{CatalogState, CatalogView, strip_tenant};
 use crate::control::StoredVersion;
 use crate::gateway::{RECORD_TABLE_SUFFIXES, SYSTEM_TENANT};
 
+/// The length of `Naming::earlier_renames`. A handle from before those can no longer read its past times.
+const MAX_EARLIER_RENAMES: usize = 15;
+
 /// See `CollectionReport::renamed`.
 pub(super) type AppliedRenames = BTreeMap<CollectionId, (u64, Timestamp)>;
 
@@ -121,7 +124,12 @@ impl CatalogState {
         Ok(entry)
     }
 
-    fn begin_rename(&self, entry: &CollectionEntry, name: &str) -> Result<CollectionEntry> {
+    fn begin_rename(
+        &self,
+        version: StoredVersion,
+        entry: &CollectionEntry,
+        name: &str,
+    ) -> Result<CollectionEntry> {
         let (tenant, _) = split_collection_name(name)?;
         if entry.name.split('/').next() != Some(tenant) {
             return Err(Error::invalid(format!(
@@ -135,18 +143,31 @@ impl CatalogState {
         if let Some(name) = [&*entry.name, name].into_iter().find(is_reserved) {
             return Err(Error::invalid(format!("a reserved name cannot change: name={name:?}")));
         }
+        let mut previous = entry.naming.as_deref().cloned().unwrap_or_default();
+        // The two versions are equal before the first rename, and after a cancelled one.
+        if version >= StoredVersion::V6 && previous.former_version != previous.version {
+            if previous.earlier_renames.len() == MAX_EARLIER_RENAMES {
+                previous.earlier_renames.remove(0);
+            }
+            previous.earlier_renames.push((previous.former_version, previous.renamed_at));
+        }
         let naming = Naming {
             version: self.view.version() + 1,
             former_version: entry.get_name_version(),
             pending_name: Some(name.into()),
-            ..entry.naming.as_deref().cloned().unwrap_or_default()
+            ..previous
         };
         Ok(CollectionEntry { naming: Some(Arc::new(naming)), ..entry.clone() })
     }
 
-    pub(super) fn plan_rename(&self, id: CollectionId, name: &str) -> Result<Change> {
+    pub(super) fn plan_rename(
+        &self,
+        version: StoredVersion,
+        id: CollectionId,
+        name: &str,
+    ) -> Result<Change> {
         let mut change = Change::default();
-        let entry = self.begin_rename(self.get_renamable_entry(id)?, name)?;
+        let entry = self.begin_rename(version, self.get_renamable_entry(id)?, name)?;
         self.check_not_pending(name)?;
         if self.view.find_collection(name).or(self.view.find_hidden_collection(name)).is_some() {
             let message = format!("collection exists: name={name:?}");
@@ -159,15 +180,17 @@ impl CatalogState {
         Ok(change)
     }
 
-    pub(super) fn plan_swap(&self, ids: &[CollectionId]) -> Result<Change> {
+    pub(super) fn plan_swap(&self, version: StoredVersion, ids: &[CollectionId]) -> Result<Change> {
         let entries = ids.iter().map(|id| self.get_renamable_entry(*id));
         let (first, second) = match entries.collect::<Result<Vec<_>>>()?[..] {
             [first, second] if first.id != second.id => (first, second),
             _ => return Err(Error::invalid("a swap needs two different collections")),
         };
         let mut change = Change::default();
-        change.delta.collections =
-            vec![self.begin_rename(first, &second.name)?, self.begin_rename(second, &first.name)?];
+        change.delta.collections = vec![
+            self.begin_rename(version, first, &second.name)?,
+            self.begin_rename(version, second, &first.name)?,
+        ];
         let message = format!("swapped {:?} and {:?}", first.name, second.name);
         change.events.push((EventKind::Collection, message));
         Ok(change)

@@ -432,9 +432,9 @@ impl CatalogState {
                 self.plan_move(collections, *partition)
             }
             CatalogMutation::RenameCollection { collection, name } => {
-                self.plan_rename(*collection, name)
+                self.plan_rename(version, *collection, name)
             }
-            CatalogMutation::SwapCollections(collections) => self.plan_swap(collections),
+            CatalogMutation::SwapCollections(collections) => self.plan_swap(version, collections),
             CatalogMutation::CancelMoves(collections) => self.plan_cancellation(collections),
             CatalogMutation::SetQuota { tenant, quota } => self.plan_quota(tenant, *quota),
             CatalogMutation::UpdateQuota { tenant, storage_bytes, write_bytes_per_sec } => {

@@ -77,6 +77,8 @@ pub struct Collection {
     pub savepoint_since: Option<Timestamp>,
     /// Any lease may append under the generation of `writer`.
     pub is_writer_shared: bool,
+    /// The latest generation that a handle by name has shared or joined.
+    pub named_generation: Option<u64>,
     /// The last that an append has set.
     pub revision: u64,
     /// The lease of `writer_sequence`, from version 5 on. Once it is shared, `writer` has the latest appender.
@@ -130,6 +132,7 @@ impl Collection {
             is_first_history: false,
             savepoint_since: None,
             is_writer_shared: false,
+            named_generation: None,
             revision: 0,
             opener: None,
             revision_history: Vec::new(),

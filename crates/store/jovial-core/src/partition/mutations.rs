@@ -105,8 +105,9 @@ impl Partition {
         let rules = self.rules;
         match mutation {
             Mutation::OpenWriters(sources) => return self.open_writers(lease, sequence, sources),
-            Mutation::ShareWriter { source, generation } => {
-                return self.share_writer(lease, *source, *generation);
+            Mutation::ShareWriter { source, generation, name_version } => {
+                let name_version = name_version.filter(|_| rules >= Rules::Version6);
+                return self.share_writer(lease, *source, *generation, name_version);
             }
             Mutation::CancelAttempt { sequence } => return self.cancel_attempt(id, *sequence),
             Mutation::AcquireHolds { hold, sinces, is_exact, name_versions } => {
@@ -259,8 +260,10 @@ impl Partition {
         lease: LeaseId,
         source: CollectionId,
         generation: u64,
+        name_version: Option<u64>,
     ) -> Result<Outcome, Refusal> {
         let state = self.get_writable(source, CollectionKind::Source)?;
+        name_version.map_or(Ok(()), |it| state.check_name_version(source, it))?;
         if !state.accepts_writer(generation, lease) {
             let message = format!(
                 "source {source} has another writer: generation={generation}, current_generation={}",
@@ -270,6 +273,9 @@ impl Partition {
         }
         let state = self.get_checked_mut(source);
         state.is_writer_shared = true;
+        if name_version.is_some() {
+            state.named_generation = Some(generation);
+        }
         if state.opener.is_none() {
             // The sequence number means nothing for the lease of the next append.
             state.writer_sequence = 0;

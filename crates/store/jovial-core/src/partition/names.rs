@@ -37,7 +37,9 @@ impl Partition {
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.naming = placement.naming.clone();
         // An append has no name version. The replicas of a view use its id, and go on.
-        if state.kind == CollectionKind::Source && !(state.is_derived && state.is_writer_shared) {
+        let is_shared_by_id =
+            state.is_writer_shared && state.named_generation != Some(state.generation());
+        if state.kind == CollectionKind::Source && !(state.is_derived && is_shared_by_id) {
             state.writer = Some((state.get_next_generation().max(stamp.0), LeaseId(0)));
             state.is_writer_shared = false;
         }

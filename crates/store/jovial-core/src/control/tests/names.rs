@@ -1,4 +1,4 @@
-//! The order of a name's owners, and the age of savepoints. No partition reports in this cluster.
+//! The order of a name's owners, and the age of savepoints. This cluster reports drops, and no rename.
 
 use jovial_proto::control::CollectionEntry;
 
@@ -57,9 +57,9 @@ fn begin_no_rename_before_the_drop_of_the_previous_owner_is_applied() {
     let drop = CatalogMutation::DropCollections(vec![CollectionId(1)]);
     let rename =
         CatalogMutation::RenameCollection { collection: CollectionId(2), name: "t/a".into() };
-    for entries in run_in_order(&drop, &rename) {
-        assert_eq!((entries[0].is_dropped, &entries[1].naming), (true, &None));
-    }
+    let [after_report, before_report] = run_in_order(&drop, &rename);
+    assert!(after_report[1].get_pending_name().is_some());
+    assert_eq!((before_report[0].is_dropped, &before_report[1].naming), (true, &None));
 }
 
 #[test]

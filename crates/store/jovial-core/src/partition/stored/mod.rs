@@ -31,6 +31,7 @@ static FORMAT: FormatHistory = FormatHistory::new(
         ("LossCheck.last_moved_write", FieldRule::Discardable),
         ("Mutation.AcquireHolds.name_versions", FieldRule::Discardable),
         ("Mutation.AcquireSkippableHolds.name_versions", FieldRule::Discardable),
+        ("Mutation.ShareWriter.name_version", FieldRule::Discardable),
         ("Partition.ahead_records", FieldRule::Discardable),
         ("Partition.deleted_ahead_intervals", FieldRule::Discardable),
         ("ReadPage.updates_after", FieldRule::Discardable),

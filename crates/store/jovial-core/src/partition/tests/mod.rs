@@ -623,7 +623,8 @@ fn late_open_does_not_fence_a_shared_handle_of_its_lease() {
     };
     let open = || Mutation::OpenWriters(vec![(SOURCE, None)]);
     fixture.mutate(101, open());
-    fixture.mutate(102, Mutation::ShareWriter { source: SOURCE, generation: 1 });
+    fixture
+        .mutate(102, Mutation::ShareWriter { source: SOURCE, generation: 1, name_version: None });
     assert_eq!(fixture.mutate(99, open()), refused_with(Refusal::Aborted));
     let append = jovial_proto::data::Append {
         collection: SOURCE,
@@ -670,4 +671,21 @@ fn return_no_earlier_version_or_generation_to_a_resend_after_a_forced_recovery()
         let applied = fixture.apply(102, Command::Mutate(create_attempt(100), mutation));
         assert_eq!(applied, Applied::Outcome(Err(Rejection::Forgotten)));
     }
+}
+
+#[test]
+fn end_a_former_name_beside_undecided_transactions_by_id() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    let pending_name = Some("tenant/new".into());
+    let naming = jovial_proto::control::Naming { version: 5, pending_name, ..Default::default() };
+    let placement = Placement { naming: Some(naming.into()), ..create_placement(TABLE) };
+    fixture.apply_placement(110, TABLE, placement);
+    let mut by_id = distribute(create_write(2, "b"));
+    by_id.part.name_versions.insert(TABLE, 5);
+    let vote = fixture.apply(120, Command::Transaction(by_id));
+    assert_eq!(vote, Applied::Vote(Vote::Yes { proposal: Timestamp(120) }));
+    assert_eq!(fixture.partition.find_former_name_end(TABLE, 5), None);
+    fixture.decide(1, Decision::Commit(Timestamp(300)));
+    assert!(fixture.partition.find_former_name_end(TABLE, 5) >= Some(Timestamp(300)));
 }
