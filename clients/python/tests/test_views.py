@@ -123,3 +123,10 @@ def test_never_cascade_to_view_of_another_tenant(
         assert read_values(operator, "other/secret") == []
         tenant_client.drop_collections("own/shared", "own/copy", force=True)
         assert operator.list_views("other")[0].state == "failed"
+
+
+def test_refuse_writer_on_view(client: jovial.Client, table: str) -> None:
+    view = f"{table}-view"
+    client.create_view(view, cluster="c1", plan="count", inputs=[table])
+    with client.open_lease("writer") as lease, pytest.raises(jovial.DeniedError, match="is a view"):
+        lease.open_writer(view)

@@ -522,9 +522,7 @@ async fn skip_only_the_gap_that_source_left_during_outage_of_worker() {
     }
 }
 
-/// See journal/bugs/source-gap-widens-in-view.md.
 #[tokio::test]
-#[should_panic(expected = "the view skipped the time between the gaps")]
 async fn compute_time_between_two_gaps_of_one_backlog() {
     let mut fixture = Fixture::start().await;
     let worker = fixture.start_cluster();
@@ -555,9 +553,7 @@ async fn compute_time_between_two_gaps_of_one_backlog() {
     assert_eq!(result.unwrap(), ["first"]);
 }
 
-/// See journal/bugs/source-gap-widens-in-view.md.
 #[tokio::test]
-#[should_panic(expected = "the history of collection t/view was not computed")]
 async fn match_inputs_around_every_gap_of_a_backlog() {
     let mut fixture = Fixture::start().await;
     let worker = fixture.start_cluster();
@@ -650,16 +646,12 @@ async fn check_end_of_extended_gap(is_worker_replaced: bool) {
     assert_eq!(result.unwrap_err().kind, ErrorKind::Compacted);
 }
 
-/// See journal/bugs/source-gap-widens-in-view.md.
 #[tokio::test]
-#[should_panic(expected = "the view skipped the end of the gap")]
 async fn compute_end_of_gap_that_a_lagging_input_extends() {
     check_end_of_extended_gap(false).await;
 }
 
-/// See journal/bugs/source-gap-widens-in-view.md.
 #[tokio::test]
-#[should_panic(expected = "the view skipped the end of the gap")]
 async fn compute_end_of_gap_that_grows_during_a_rebuild() {
     check_end_of_extended_gap(true).await;
 }

@@ -3,6 +3,8 @@
 mod renames;
 mod replacement;
 mod replicas;
+mod succession;
+mod tenants;
 
 use std::path::Path;
 use std::time::Duration;

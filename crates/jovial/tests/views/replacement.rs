@@ -12,12 +12,16 @@ use jovial_services::{
 use super::*;
 
 impl Fixture {
-    async fn replace_view(&self, plan: &str, inputs: &[&str]) -> Result<()> {
+    pub(super) async fn replace_view(&self, plan: &str, inputs: &[&str]) -> Result<()> {
         let view = self.begin_replacement(plan, inputs).await?;
         wait_for_replacement(&self.fleet.lease, &view).await
     }
 
-    async fn begin_replacement(&self, plan: &str, inputs: &[&str]) -> Result<ViewDefinition> {
+    pub(super) async fn begin_replacement(
+        &self,
+        plan: &str,
+        inputs: &[&str],
+    ) -> Result<ViewDefinition> {
         let inputs = Vec::from_iter(inputs.iter().map(ToString::to_string));
         begin_replacement(&self.fleet.lease, &ExternalWorkload, "t/view", plan, &inputs).await
     }
@@ -145,7 +149,7 @@ async fn complete_replacement_without_its_caller_and_never_return_to_the_predece
 }
 
 #[tokio::test]
-async fn report_conflict_for_replacement_that_took_effect_after_its_cancellation() {
+async fn report_indeterminate_for_replacement_that_an_older_release_has_cancelled_too_late() {
     let mut fixture = Fixture::start().await;
     let [_, worker] = fixture.start_cluster().await;
     let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
@@ -155,7 +159,7 @@ async fn report_conflict_for_replacement_that_took_effect_after_its_cancellation
     wait_until("the replacement", async || get_revision().await == cancelled.revision).await;
     fixture.send_signal(worker, Signal::SIGSTOP);
 
-    // This is the write of a cancellation that read the revision just before the replacement.
+    // This is the write of a cancellation by release 0.6.0 that read the revision just before the replacement.
     let table = client.resolve_collection("system/views").await.unwrap();
     let snapshot = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.unwrap();
     let mut transaction = lease.begin_transaction();
@@ -166,7 +170,7 @@ async fn report_conflict_for_replacement_that_took_effect_after_its_cancellation
     define_views(&lease, &predecessors).await.unwrap();
 
     let error = wait_for_replacement(&lease, &cancelled).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
+    assert_eq!(error.kind, ErrorKind::Indeterminate, "{error}");
 }
 
 #[tokio::test]

@@ -80,7 +80,7 @@ impl Totals {
             for (total, diff) in [(previous, -1), (previous.add_change(change), 1)] {
                 if total != Total::default() {
                     let value = total.format_value(operator);
-                    let value = value.ok_or_else(|| output.describe_overflow(&key))?;
+                    let value = value.ok_or_else(|| output.describe_overflow())?;
                     *diffs.entry(value).or_default() += diff;
                 }
             }

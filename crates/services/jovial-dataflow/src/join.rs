@@ -147,7 +147,7 @@ fn push_product(
             value.push(b',');
         }
         value.pop();
-        count.to_count().ok_or_else(|| output.describe_overflow(key))?;
+        count.to_count().ok_or_else(|| output.describe_overflow())?;
         output.push_row(key, &value, count + retracted_count)?;
     }
     Ok(())

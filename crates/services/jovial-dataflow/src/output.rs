@@ -27,7 +27,7 @@ impl<'a> Output<'a> {
     }
 
     pub fn push_row(&mut self, key: &[u8], value: &[u8], diff: CheckedInteger) -> Result<()> {
-        match diff.to_count().ok_or_else(|| self.describe_overflow(key))? {
+        match diff.to_count().ok_or_else(|| self.describe_overflow())? {
             0 => {}
             diff => self.builder.push(key, value, diff),
         }
@@ -51,11 +51,10 @@ impl<'a> Output<'a> {
         batches.map(|(time, rows)| (time, rows.attach_guard(Arc::clone(&reservation)))).collect()
     }
 
-    pub fn describe_overflow(&self, key: &[u8]) -> Error {
+    /// Quotes no row: the message is stored in a system table and logged, which no erasure covers.
+    pub fn describe_overflow(&self) -> Error {
         Error::invalid(format!(
-            "arithmetic overflow: a row's count is limited to 64 bits and a sum to 128: \
-             key={:?}, timestamp={}",
-            String::from_utf8_lossy(key),
+            "arithmetic overflow: a row's count is limited to 64 bits and a sum to 128: timestamp={}",
             self.timestamp
         ))
     }

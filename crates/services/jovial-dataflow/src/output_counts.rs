@@ -44,7 +44,7 @@ impl OutputCounts {
             let bound = diff.to_count().map(|diff| self.add_diff(&row, diff, initial_bound));
             let (key, value) = &row;
             if bound.is_none_or(|bound| bound > i64::MAX as u128) {
-                return Err(output.describe_overflow(key));
+                return Err(output.describe_overflow());
             }
             let entry_bytes = estimate_entry_bytes(key.len() + value.len());
             match self.tracked.len().cmp(&tracked_count) {

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
+use futures::FutureExt;
 use jovial_client::{
     Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
     ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
@@ -24,7 +25,7 @@ use crate::definition::{
     get_assignments_table_spec, get_views_table_spec, validate_cluster_name,
 };
 use crate::drops::resume_drop;
-use crate::replacement::remove_predecessor;
+use crate::succession::settle_record;
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
 /// The most inputs of one view.
@@ -95,6 +96,19 @@ pub async fn create_views(
     }
     let complete = async {
         define_readers(lease, &definitions, &upstream).await?;
+        // A tenant's drop or a replacement that these checks miss finds the definitions.
+        let live_ids = select_live_ids(
+            client,
+            Vec::from_iter(distinct_inputs.iter().map(Collection::id)).into_iter(),
+        )
+        .await?;
+        if let Some(input) = distinct_inputs.iter().find(|it| !live_ids.contains(&it.id())) {
+            return Err(Error::new(ErrorKind::NotFound, format!("collection {input} was dropped")));
+        }
+        if !upstream.is_empty() {
+            let records = read_records(client, &get_views_table_spec().name).await?;
+            check_chains(&records, &distinct_inputs, None)?;
+        }
         client.publish_collections(&outputs).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => {
                 Error::new(ErrorKind::Conflict, "another call is creating the view")
@@ -199,7 +213,7 @@ pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
             Some(_) if record.is_dropping => resume_drop(lease, record, &ids).await?,
             Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),
             Some(_) if record.predecessor.is_some() => {
-                if let Err(error) = remove_predecessor(lease, record).await {
+                if let Err(error) = settle_record(lease, record).await {
                     tracing::warn!(%error, "leaving a replaced definition to a later call");
                 }
             }
@@ -368,14 +382,44 @@ pub(crate) fn replace_contents<'a>(
     diffs.len()
 }
 
+/// Returns the assignments of all definitions of `view`, which must have its stored name.
+pub(crate) async fn read_view_assignments(
+    client: &Client,
+    view: &ViewDefinition,
+) -> Result<Vec<Assignment>> {
+    let (table_name, key) = (get_assignments_table_spec(&view.cluster).name, &view.output.name);
+    let mut assignments: Vec<Assignment> =
+        read_keyed_records(client, &table_name, key.as_bytes()).await?;
+    assignments.retain(|it| it.view.output.id == view.output.id);
+    Ok(assignments)
+}
+
 pub(crate) async fn read_records<T: DeserializeOwned>(
     client: &Client,
     table_name: &str,
 ) -> Result<Vec<T>> {
+    read_target(client, table_name, ReadTarget::all).await
+}
+
+pub(crate) async fn read_keyed_records<T: DeserializeOwned>(
+    client: &Client,
+    table_name: &str,
+    key: &[u8],
+) -> Result<Vec<T>> {
+    read_target(client, table_name, |table| ReadTarget::key(table, key)).await
+}
+
+/// A table that does not exist has no records.
+async fn read_target<T: DeserializeOwned>(
+    client: &Client,
+    table_name: &str,
+    build_target: impl FnOnce(&Collection) -> ReadTarget,
+) -> Result<Vec<T>> {
     let Some(table) = ignore_not_found(client.resolve_collection(table_name).await)? else {
         return Ok(Vec::new());
     };
-    let snapshot = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await?;
+    // The boxing keeps the futures of the callers within the compiler's recursion limit.
+    let snapshot = client.read(&[build_target(&table)], ReadTime::Latest).boxed().await?;
     Ok(decode_records(snapshot.rows(0)))
 }
 
@@ -400,6 +444,13 @@ pub(crate) async fn select_live_ids(
 pub(crate) fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn ignore_conflict<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::Conflict => Ok(None),
         result => result.map(Some),
     }
 }

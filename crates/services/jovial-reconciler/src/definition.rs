@@ -92,6 +92,13 @@ pub(crate) struct DefinitionRecord {
     /// The definition that `view` replaces, which is maintained until `view` has taken effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<ViewDefinition>,
+    /// With `predecessor`: no replica of `view` may begin to replace that. See [`crate::succession`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
+    /// Above the issue time of every call that began before the latest one to request or cancel a
+    /// replacement. It never decreases, also when `predecessor` is restored.
+    #[serde(default)]
+    pub changed_at: Timestamp,
 }
 
 /// A collection that a drop has named, which is the marked view or one that the view depends on.
@@ -103,8 +110,26 @@ pub(crate) struct DropTarget {
 }
 
 impl DefinitionRecord {
+    #[cfg(test)]
     pub fn new(view: ViewDefinition) -> Self {
-        Self { view, is_dropping: false, drop_target: None, predecessor: None }
+        Self {
+            view,
+            is_dropping: false,
+            drop_target: None,
+            predecessor: None,
+            is_withdrawn: false,
+            changed_at: Timestamp::MIN,
+        }
+    }
+
+    /// Returns the record with `view` as its only definition.
+    pub fn keep_definition(&self, view: &ViewDefinition) -> Self {
+        Self { view: view.clone(), predecessor: None, is_withdrawn: false, ..*self }
+    }
+
+    /// Returns whether the record has a successor that an output with `revision` does not follow.
+    pub fn is_pending(&self, revision: u64) -> bool {
+        self.predecessor.is_some() && self.view.revision != revision
     }
 
     pub fn iter_definitions(&self) -> impl Iterator<Item = &ViewDefinition> {

@@ -16,6 +16,7 @@ use crate::catalog::{
 use crate::definition::{
     DefinitionRecord, DropTarget, decode_records, encode_record, get_views_table_spec,
 };
+use crate::succession::settle_record;
 use crate::{CollectionReference, list_views, repair_views};
 
 /// What a drop does about the views that read its collections.
@@ -121,7 +122,7 @@ async fn cancel_drop(lease: &Lease, marks: &Marks, refusal: &Error) -> Error {
         Ok(select_live_ids(lease.client(), ids).await?.len() == marks.records.len())
     };
     match remove_marks.await {
-        Ok(true) if !marks.has_cancelled_replacement => refusal.clone(),
+        Ok(true) if marks.withdrawn_records.is_empty() => refusal.clone(),
         Ok(_) => Error::new(
             ErrorKind::Indeterminate,
             format!("the drop has taken effect only on some views: {}", refusal.message),
@@ -241,11 +242,37 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
 /// What the first step of a drop has changed.
 struct Marks {
     records: Vec<DefinitionRecord>,
-    has_cancelled_replacement: bool,
+    /// Those of the views that stay, and whose pending replacements read a collection to drop.
+    withdrawn_records: Vec<DefinitionRecord>,
 }
 
 /// Begins the drop of the views among `targets` and, for a cascade, of their readers.
 async fn mark_definitions(
+    lease: &Lease,
+    targets: &BTreeMap<CollectionId, Option<DropTarget>>,
+    mode: DropMode,
+    is_authorized: &(impl Fn(&str) -> bool + Sync),
+    names: &ViewNames,
+) -> Result<Marks> {
+    let mut marks = write_marks(lease, targets, mode, is_authorized, names).await?;
+    let mut settled_count = 0;
+    while let Some(record) = marks.withdrawn_records.get(settled_count) {
+        settled_count += 1;
+        let settled = settle_record(lease, record).await.map_err(describe_incomplete_drop)?;
+        // A replacement that has taken effect before its withdrawal makes its view a reader.
+        if settled.view.revision == record.view.revision {
+            let mut targets = targets.clone();
+            targets.extend(marks.records.iter().map(|it| (it.view.output.id, it.drop_target)));
+            let later = write_marks(lease, &targets, mode, is_authorized, names).await;
+            let later = later.map_err(describe_incomplete_drop)?;
+            marks.records.extend(later.records);
+            marks.withdrawn_records.extend(later.withdrawn_records);
+        }
+    }
+    Ok(marks)
+}
+
+async fn write_marks(
     lease: &Lease,
     targets: &BTreeMap<CollectionId, Option<DropTarget>>,
     mode: DropMode,
@@ -286,19 +313,17 @@ async fn mark_definitions(
             dropped.extend(readers);
         }
         records.retain(|(_, record)| record.iter_inputs().any(|it| targets.contains_key(&it.id)));
-        let has_cancelled_replacement = !records.is_empty();
+        let mut withdrawn_records = Vec::new();
         for (row, record) in records {
             let effective = select_effective(&record);
+            let mut changed = record.keep_definition(&effective);
             if effective.revision != record.view.revision {
                 check_readers(&[get_name(names, &effective.output)], mode, is_authorized)?;
+                changed = DefinitionRecord { is_withdrawn: true, ..record };
+                withdrawn_records.push(changed.clone());
             }
             transaction.write(&table, row.key, row.value, -row.diff);
-            transaction.write(
-                &table,
-                row.key,
-                &encode_record(&DefinitionRecord::new(effective)),
-                1,
-            );
+            transaction.write(&table, row.key, &encode_record(&changed), 1);
         }
         let mut records = Vec::new();
         for (row, record) in dropped {
@@ -308,7 +333,7 @@ async fn mark_definitions(
             transaction.write(&table, row.key, &encode_record(&marked), 1);
             records.push(marked);
         }
-        Ok(Marks { records, has_cancelled_replacement })
+        Ok(Marks { records, withdrawn_records })
     };
     Ok(lease.read_then_write(&[ReadTarget::all(&table)], plan).await?.1)
 }

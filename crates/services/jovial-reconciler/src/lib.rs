@@ -26,6 +26,7 @@ mod replacement;
 mod replica;
 mod retry;
 mod status;
+mod succession;
 mod tenants;
 mod view_state;
 mod worker;
@@ -41,7 +42,9 @@ pub use definition::{
     Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,
 };
 pub use drops::{DropMode, drop_collections, drop_view};
-pub use replacement::{begin_replacement, replace_view, wait_for_replacement};
+pub use replacement::{
+    begin_issued_replacement, begin_replacement, replace_view, wait_for_replacement,
+};
 pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;

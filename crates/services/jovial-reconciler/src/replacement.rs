@@ -4,29 +4,31 @@
 //! 2. The cluster maintains both. Once a replica of the new one has hydrated, it appends the
 //!    difference between the two outputs, and that append sets the output's revision.
 //! 3. [`wait_for_replacement`] sees the revision and removes the predecessor. If every new replica
-//!    has failed, it restores the predecessor instead.
+//!    has failed, it withdraws the successor instead.
 //!
-//! Step 2 needs no caller. After a crash, the next change of any view removes the predecessor.
+//! Step 2 needs no caller. After a crash, the next change of any view removes the definition that has
+//! ended. [`crate::succession`] decides between step 2 and a withdrawal.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, Error, ErrorKind, Lease, ReadTarget,
-    ReadTime, Result, Snapshot, Timestamp, Transaction,
+    Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
+    Lease, ReadTarget, ReadTime, Result, Timestamp,
 };
 
 use crate::catalog::{
-    check_chains, check_inputs, ensure_table, list_records, read_records, validate_plan,
+    check_chains, check_inputs, ignore_conflict, ignore_not_found, list_records, read_records,
+    read_view_assignments, validate_plan,
 };
 use crate::creation_hold::CreationHold;
-use crate::definition::{DefinitionRecord, decode_records, encode_record, get_views_table_spec};
+use crate::definition::{DefinitionRecord, get_views_table_spec};
 use crate::replica::{Reports, read_reports};
-use crate::{
-    Succession, ViewDefinition, ViewState, Workload, list_assignments, repair_views,
-    retry_transient,
+use crate::succession::{
+    find_common_failure, resolve_output, settle_record, update_record, withdraw_successor,
 };
+use crate::{ViewDefinition, Workload, repair_views, retry_transient};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -56,182 +58,264 @@ pub async fn begin_replacement(
     plan: &str,
     inputs: &[String],
 ) -> Result<ViewDefinition> {
-    let client = lease.client();
+    begin_issued_replacement(lease, workload, name, plan, inputs, None).await
+}
+
+/// Like [`begin_replacement`] for a request that was issued at the timestamp `issued_at`. Fails with
+/// `conflict` if the view has got its name or another definition since then.
+pub async fn begin_issued_replacement(
+    lease: &Lease,
+    workload: &dyn Workload,
+    name: &str,
+    plan: &str,
+    inputs: &[String],
+    issued_at: Option<Timestamp>,
+) -> Result<ViewDefinition> {
     validate_plan(workload, plan, inputs.len())?;
     repair_views(lease).await?;
-    let inputs = client.resolve_current_collections(inputs).await?;
-    let records = list_records(client).await?;
-    let Some(record) = records.iter().find(|record| record.view.output.name == name) else {
-        return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
-    };
-    let is_requested = |view: &ViewDefinition| {
-        let input_ids = view.inputs.iter().map(|input| input.id);
-        view.plan == plan && input_ids.eq(inputs.iter().map(Collection::id))
-    };
-    if is_requested(&record.view) {
-        return Ok(record.view.clone());
+    let inputs = lease.client().resolve_current_collections(inputs).await?;
+    let mut request = Request { lease, name, plan, inputs, issued_at, may_have_cancelled: false };
+    loop {
+        match request.write_record().await {
+            Ok(Some(view)) => return Ok(view),
+            Ok(None) => {}
+            Err(error) if request.may_have_cancelled => {
+                let message = format!(
+                    "the previous replacement of view {name} may have been cancelled: {error}"
+                );
+                return Err(Error::new(ErrorKind::Indeterminate, message));
+            }
+            Err(error) => return Err(error),
+        }
     }
-    let output = resolve_output(client, &record.view).await?;
-    let revision = client.describe_collection(&output).await?.revision;
-    let effective = record.select_definition(Some(revision));
-    if is_requested(effective) {
-        update_record(lease, record, &DefinitionRecord::new(effective.clone()), |_| Ok(())).await?;
-        return Ok(effective.clone());
+}
+
+struct Request<'a> {
+    lease: &'a Lease,
+    name: &'a str,
+    plan: &'a str,
+    inputs: Vec<Collection>,
+    issued_at: Option<Timestamp>,
+    /// Whether the call has begun to withdraw another replacement.
+    may_have_cancelled: bool,
+}
+
+impl Request<'_> {
+    fn is_requested(&self, view: &ViewDefinition) -> bool {
+        let input_ids = view.inputs.iter().map(|input| input.id);
+        view.plan == self.plan && input_ids.eq(self.inputs.iter().map(Collection::id))
     }
 
-    let distinct_inputs = Vec::from_iter(BTreeSet::from_iter(inputs.iter().cloned()));
-    check_inputs(client, &distinct_inputs).await?;
-    check_chains(&records, &inputs, Some(output.id()))?;
-    let hold = CreationHold::acquire(lease, &distinct_inputs).await?;
-    let created_at = hold.created_at;
-    if !has_abandoned_input(client, effective, &distinct_inputs, created_at).await? {
-        wait_for_timestamp(client, &output, created_at).await?;
+    /// Returns the requested definition, or `None` if the record has changed during the attempt.
+    async fn write_record(&mut self) -> Result<Option<ViewDefinition>> {
+        let (lease, client, name) = (self.lease, self.lease.client(), self.name);
+        let records = list_records(client).await?;
+        let is_named = |it: &&DefinitionRecord| it.view.output.name == name && !it.is_dropping;
+        let Some(record) = records.iter().find(is_named) else {
+            let message = format!("view does not exist: name={name:?}");
+            return Err(Error::new(ErrorKind::NotFound, message));
+        };
+        if self.is_requested(&record.view) && !record.is_withdrawn {
+            return Ok(Some(record.view.clone()));
+        }
+        if let Some(issued_at) = self.issued_at {
+            check_issue_time(client, record, issued_at).await?;
+        }
+        let output = resolve_output(client, &record.view).await?;
+        let revision = client.describe_collection(&output).await?.revision;
+        let effective = record.select_definition(Some(revision));
+        // A request that is refused cancels nothing.
+        let hold = match self.is_requested(effective) {
+            true => None,
+            false => Some(self.hold_inputs(&records, effective, &output).await?),
+        };
+        let mut settled = record.clone();
+        if record.is_pending(revision) {
+            let result = withdraw_successor(lease, record).await;
+            let Some(remaining) = ignore_conflict(result.inspect_err(|error| {
+                self.may_have_cancelled |= error.kind != ErrorKind::Conflict;
+            }))?
+            else {
+                return Ok(None);
+            };
+            if remaining.view.revision != effective.revision {
+                return Ok(None);
+            }
+            (settled, self.may_have_cancelled) = (remaining, true);
+        }
+
+        let mut replacement = settled.keep_definition(effective);
+        if let Some(CreationHold { created_at, .. }) = hold {
+            replacement.view = ViewDefinition {
+                plan: self.plan.to_owned(),
+                inputs: self.inputs.iter().map(Into::into).collect(),
+                created_at,
+                // A cancelled replacement has left no record, so a counter could repeat its revision.
+                revision: created_at.0.max(record.view.revision + 1),
+                ..effective.clone()
+            };
+            replacement.predecessor = Some(effective.clone());
+        }
+        let changed_at = client.get_timestamp().await?.next();
+        replacement.changed_at = replacement.changed_at.max(changed_at);
+        let check_records = |current: &[DefinitionRecord]| match hold {
+            Some(_) => self.check_upstream_views(&records, current, output.id()),
+            None => Ok(()),
+        };
+        let result = update_record(lease, &settled, &replacement, check_records).await;
+        if ignore_conflict(result)?.is_none() {
+            return Ok(None);
+        }
+        if let Some(hold) = hold {
+            hold.release_in_background(vec![output]);
+        }
+        Ok(Some(replacement.view))
     }
-    let view = ViewDefinition {
-        plan: plan.to_owned(),
-        inputs: inputs.iter().map(Into::into).collect(),
-        created_at,
-        // A cancelled replacement has left no record, so a counter could repeat its revision.
-        revision: created_at.0.max(record.view.revision + 1),
-        ..effective.clone()
-    };
-    let upstream_ids = records.iter().map(|record| record.view.output.id);
-    let upstream_ids: Vec<CollectionId> =
-        upstream_ids.filter(|id| inputs.iter().any(|input| input.id() == *id)).collect();
-    let check_records = |current: &[DefinitionRecord]| {
+
+    /// Holds the new inputs from a timestamp that the `effective` definition has reached.
+    async fn hold_inputs(
+        &self,
+        records: &[DefinitionRecord],
+        effective: &ViewDefinition,
+        output: &Collection,
+    ) -> Result<CreationHold> {
+        let client = self.lease.client();
+        let inputs = Vec::from_iter(BTreeSet::from_iter(self.inputs.iter().cloned()));
+        check_inputs(client, &inputs).await?;
+        check_chains(records, &inputs, Some(output.id()))?;
+        let hold = CreationHold::acquire(self.lease, &inputs).await?;
+        if !has_abandoned_input(client, effective, &inputs, hold.created_at).await? {
+            wait_for_timestamp(client, output, hold.created_at).await?;
+        }
+        Ok(hold)
+    }
+
+    /// Fails unless the inputs that are views in `previous` are still valid inputs in `current`.
+    fn check_upstream_views(
+        &self,
+        previous: &[DefinitionRecord],
+        current: &[DefinitionRecord],
+        output: CollectionId,
+    ) -> Result<()> {
+        let is_view = |id| previous.iter().any(|it| it.view.output.id == id);
         let is_intact = |id| current.iter().any(|it| it.view.output.id == id && !it.is_dropping);
-        if let Some(input) =
-            inputs.iter().find(|it| upstream_ids.contains(&it.id()) && !is_intact(it.id()))
-        {
+        if let Some(input) = self.inputs.iter().find(|it| is_view(it.id()) && !is_intact(it.id())) {
             return Err(Error::new(ErrorKind::NotFound, format!("view {input} was dropped")));
         }
-        check_chains(current, &inputs, Some(output.id()))
-    };
-    let replacement =
-        DefinitionRecord { predecessor: Some(effective.clone()), ..DefinitionRecord::new(view) };
-    update_record(lease, record, &replacement, check_records).await?;
-    hold.release_in_background(vec![output]);
-    Ok(replacement.view)
+        check_chains(current, &self.inputs, Some(output))
+    }
+}
+
+/// Fails with `conflict` if the view of `record` has got its name or its definition after `issued_at`.
+async fn check_issue_time(
+    client: &Client,
+    record: &DefinitionRecord,
+    issued_at: Timestamp,
+) -> Result<()> {
+    let name = &record.view.output.name;
+    let named_at = client.resolve_current_collections(&[name]).await?[0].get_name_since();
+    let changed_at = record.changed_at.max(record.view.created_at).max(named_at);
+    if issued_at < changed_at {
+        let message = format!(
+            "view {name} has changed since the call was issued: issued_at={issued_at}, \
+             changed_at={changed_at}"
+        );
+        return Err(Error::new(ErrorKind::Conflict, message));
+    }
+    Ok(())
 }
 
 /// Waits, without a deadline, until `view` has taken effect, so that latest reads follow it.
 /// Cancelling the call does not cancel the replacement.
 ///
-/// If `view` cannot be computed, it restores the old definition and fails with `invalid`. It fails
-/// with `conflict` if another call has cancelled the replacement.
+/// It fails with `invalid` if `view` cannot be computed, and with `conflict` if another call has
+/// cancelled the replacement. After either, `view` never takes effect.
 pub async fn wait_for_replacement(lease: &Lease, view: &ViewDefinition) -> Result<()> {
     let mut interval = MIN_POLL_INTERVAL;
-    while !retry_transient("follow a replacement", || poll_replacement(lease, view)).await? {
-        tokio::time::sleep(interval).await;
+    loop {
+        match retry_transient("follow a replacement", || poll_replacement(lease, view)).await {
+            Ok(Some(outcome)) => return outcome,
+            Ok(None) => tokio::time::sleep(interval).await,
+            Err(error) => {
+                let name = &view.output.name;
+                let message = format!("the replacement of view {name} may take effect: {error}");
+                return Err(Error::new(ErrorKind::Indeterminate, message));
+            }
+        }
         interval = MAX_POLL_INTERVAL.min(interval + interval / 4);
     }
-    Ok(())
 }
 
-/// Returns whether `view` has taken effect, and no call can restore its predecessor.
-async fn poll_replacement(lease: &Lease, view: &ViewDefinition) -> Result<bool> {
+/// Returns the outcome of the replacement by `view`, once that is final.
+async fn poll_replacement(lease: &Lease, view: &ViewDefinition) -> Result<Option<Result<()>>> {
     let (client, name) = (lease.client(), &view.output.name);
     let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
-    let record = records.iter().find(|it| it.view.output.id == view.output.id && !it.is_dropping);
-    let description = client.describe_collection(&resolve_output(client, view).await?).await?;
-    let Some(record) = record.filter(|_| !description.is_dropped) else {
-        return Err(Error::new(ErrorKind::NotFound, format!("view {name} was dropped")));
+    let record = records.iter().find(|it| it.view.output.id == view.output.id);
+    let describe = async { client.describe_collection(&resolve_output(client, view).await?).await };
+    let description = ignore_not_found(describe.await)?.filter(|it| !it.is_dropped);
+    let (Some(record), Some(description)) = (record, description) else {
+        return Ok(Some(Err(Error::new(ErrorKind::NotFound, format!("view {name} was dropped")))));
     };
-    // A cancelled definition can take effect too, and its predecessor then replaces it again.
-    let is_defined = record.iter_definitions().any(|it| it.revision == view.revision);
-    if is_defined && description.revision == view.revision {
-        if record.get_succession(view) != Succession::Successor {
-            return Ok(true);
+    if record.iter_definitions().all(|it| it.revision != view.revision) {
+        return Ok(Some(get_past_outcome(view, record, &description)));
+    } else if description.revision == view.revision {
+        if let Err(error) = settle_record(lease, record).await {
+            tracing::warn!(%error, "leaving a replaced definition to a later call");
         }
-        let completed = DefinitionRecord::new(view.clone());
-        return match update_record(lease, record, &completed, |_| Ok(())).await {
-            Err(error) if error.kind == ErrorKind::Conflict => Ok(false),
-            result => result.map(|()| true),
-        };
+        return Ok(Some(Ok(())));
+    } else if record.view.revision != view.revision {
+        // It is the predecessor of a later replacement.
+        return Ok(Some(Ok(())));
+    } else if record.predecessor.is_none() {
+        return Ok(None);
     }
-    if record.view.revision != view.revision {
-        let message = format!("another call has changed the definition of view {name}");
-        return Err(Error::new(ErrorKind::Conflict, message));
+
+    let cause = find_failure(client, &record.view).await?;
+    if cause.is_none() && !record.is_withdrawn {
+        return Ok(None);
     }
-    let Some(predecessor) = &record.predecessor else { return Ok(false) };
-    let Some(cause) = find_failure(client, view).await? else { return Ok(false) };
-    match update_record(lease, record, &DefinitionRecord::new(predecessor.clone()), |_| Ok(()))
-        .await
-    {
-        Ok(()) => Err(Error::invalid(format!(
+    let remaining = ignore_conflict(withdraw_successor(lease, record).await)?;
+    let cause = cause.filter(|_| remaining.is_some_and(|it| it.view.revision != view.revision));
+    Ok(cause.map(|cause| {
+        Err(Error::invalid(format!(
             "view {name} keeps its definition, because the new one has failed: {cause}"
-        ))),
-        Err(error) if error.kind == ErrorKind::Conflict => Ok(false),
-        Err(error) => Err(error),
-    }
+        )))
+    }))
 }
 
-/// Returns the error of a replica of `view`, if all of them have failed.
-async fn find_failure(client: &Client, view: &ViewDefinition) -> Result<Option<String>> {
-    let (assignments, reports) = tokio::try_join!(
-        list_assignments(client, &view.cluster),
-        read_reports(client, &view.cluster)
-    )?;
-    let (reports, mut cause) = (Reports::from_iter(reports), None);
-    for assignment in assignments.iter().filter(|it| it.view.get_id() == view.get_id()) {
-        match &reports.get_replica(view, assignment.worker).state {
-            ViewState::Failed { error } => cause = Some(error.clone()),
-            ViewState::Current | ViewState::Hydrating => return Ok(None),
-        }
-    }
-    Ok(cause)
-}
-
-/// Removes the predecessor of `record`, if it has one whose successor has taken effect.
-pub(crate) async fn remove_predecessor(lease: &Lease, record: &DefinitionRecord) -> Result<()> {
-    let (client, view) = (lease.client(), &record.view);
-    if record.predecessor.is_none()
-        || client.describe_collection(&resolve_output(client, view).await?).await?.revision
-            != view.revision
-    {
-        return Ok(());
-    }
-    match update_record(lease, record, &DefinitionRecord::new(view.clone()), |_| Ok(())).await {
-        Err(error) if error.kind == ErrorKind::Conflict => Ok(()),
-        result => result,
-    }
-}
-
-/// Changes `expected` to `replacement` if all records pass `check_records`. Fails with `conflict`
-/// if the view has another record by now.
-async fn update_record(
-    lease: &Lease,
-    expected: &DefinitionRecord,
-    replacement: &DefinitionRecord,
-    check_records: impl Fn(&[DefinitionRecord]) -> Result<()> + Sync,
+/// Returns the outcome of the replacement by `view`, which is no longer in `record`.
+fn get_past_outcome(
+    view: &ViewDefinition,
+    record: &DefinitionRecord,
+    output: &CollectionDescription,
 ) -> Result<()> {
-    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
-    let output = &expected.view.output;
-    // The names may differ after a rename.
-    let identify = |record: &DefinitionRecord| {
-        (record.is_dropping, Vec::from_iter(record.iter_definitions().map(ViewDefinition::get_id)))
-    };
-    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
-        let (rows, records): (Vec<_>, Vec<_>) = snapshot.rows(0).filter_map(decode_row).unzip();
-        let Some(index) = records.iter().position(|it| identify(it) == identify(expected)) else {
-            let message = format!("another call is changing view {}", output.name);
-            return Err(Error::new(ErrorKind::Conflict, message));
-        };
-        check_records(&records)?;
-        let (row, mut replacement) = (rows[index], replacement.clone());
-        for view in replacement.iter_definitions_mut() {
-            view.output = records[index].view.output.clone();
+    let (name, history) = (&view.output.name, &output.revision_history);
+    let has_taken_effect =
+        output.revision == view.revision || history.iter().any(|it| it.1 == view.revision);
+    // Revisions rise, so no earlier one remains after `view` has taken effect. The exception is a
+    // cancellation by a process of release 0.6.0, which fences nothing.
+    let has_earlier_definition = record.iter_definitions().any(|it| it.revision < view.revision);
+    let is_history_complete = history.first().is_some_and(|it| it.1 < view.revision);
+    let message = format!("another call has changed the definition of view {name}");
+    match has_taken_effect {
+        true if !has_earlier_definition => Ok(()),
+        false if has_earlier_definition || is_history_complete => {
+            Err(Error::new(ErrorKind::Conflict, message))
         }
-        transaction.write(&table, row.key, row.value, -row.diff);
-        transaction.write(&table, row.key, &encode_record(&replacement), 1);
-        Ok(())
-    };
-    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
+        _ => Err(Error::new(
+            ErrorKind::Indeterminate,
+            format!("{message}, and this one may have been in effect before"),
+        )),
+    }
 }
 
-async fn resolve_output(client: &Client, view: &ViewDefinition) -> Result<Collection> {
-    Ok(client.resolve_collection_ids(&[view.output.id]).await?.remove(0))
+/// Returns why the stored definition `view` has failed, if it has on every replica.
+async fn find_failure(client: &Client, view: &ViewDefinition) -> Result<Option<String>> {
+    let (assignments, reports) =
+        tokio::try_join!(read_view_assignments(client, view), read_reports(client, &view.cluster))?;
+    let reports = Reports::from_iter(reports);
+    let recorded = reports.get_failure(view).map(str::to_owned);
+    Ok(recorded.or_else(|| find_common_failure(view, &assignments, &reports)))
 }
 
 /// Returns whether `view` reads a source that is not among `new_inputs`, has been renamed, and does not

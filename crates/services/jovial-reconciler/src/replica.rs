@@ -1,7 +1,8 @@
 //! What workers record about their views, in the table `system/replicas.CLUSTER`.
 //!
 //! A *replica* is one worker's copy of a view. Each worker writes the rows under its own key, and
-//! the elected controller removes those of workers that have left.
+//! the elected controller removes those of workers that have left. A replacement that has failed
+//! on every replica has a row under a key of its own, which stays for as long as its definition does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::ViewDefinition;
 use crate::catalog::read_records;
 use crate::definition::{DefinitionId, get_replicas_table_spec};
+
+/// No lease has this id. Release 0.6.0 ignores its rows, as those of a worker that has left.
+const ALL_WORKERS: LeaseId = LeaseId(0);
 
 /// The state of a view, or of one of its replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,10 +90,25 @@ pub(crate) enum Report {
     Draining { worker: LeaseId },
 }
 
+impl Report {
+    /// Returns the row that records the final failure of the replacement `view`.
+    pub fn for_failure(view: &ViewDefinition, error: String) -> Self {
+        let replica = Replica { state: ViewState::Failed { error }, ..Replica::default() };
+        Self::Replica {
+            worker: ALL_WORKERS,
+            view: view.output.id,
+            revision: view.revision,
+            replica,
+        }
+    }
+}
+
 /// The rows of one or several tables, indexed.
 #[derive(Debug, Default)]
 pub(crate) struct Reports {
     replicas: BTreeMap<(DefinitionId, LeaseId), Replica>,
+    /// The cause of each replacement that has failed for good.
+    failures: BTreeMap<DefinitionId, String>,
     pub draining_workers: BTreeSet<LeaseId>,
 }
 
@@ -98,6 +117,11 @@ impl FromIterator<Report> for Reports {
         let mut reports = Self::default();
         for report in rows {
             match report {
+                Report::Replica { worker: ALL_WORKERS, view, revision, replica } => {
+                    if let ViewState::Failed { error } = replica.state {
+                        reports.failures.insert((view, revision), error);
+                    }
+                }
                 Report::Replica { worker, view, revision, replica } => {
                     reports.replicas.insert(((view, revision), worker), replica);
                 }
@@ -113,6 +137,14 @@ impl Reports {
         static UNREPORTED: Replica =
             Replica { state: ViewState::Hydrating, restart_cause: None, needs_writer: false };
         self.replicas.get(&(view.get_id(), worker)).unwrap_or(&UNREPORTED)
+    }
+
+    pub fn get_failure(&self, view: &ViewDefinition) -> Option<&str> {
+        self.failures.get(&view.get_id()).map(String::as_str)
+    }
+
+    pub fn has_failures(&self) -> bool {
+        !self.failures.is_empty()
     }
 
     pub fn iter_replicas(&self, view: &ViewDefinition) -> impl Iterator<Item = &Replica> {
@@ -132,4 +164,9 @@ pub(crate) async fn read_reports(client: &Client, cluster: &str) -> Result<Vec<R
 /// Returns the key of the rows of `worker`.
 pub(crate) fn encode_worker_key(worker: LeaseId) -> Vec<u8> {
     format!("{:020}", worker.0).into_bytes()
+}
+
+/// Returns the key of the row that records the final failure of the replacement `view`.
+pub(crate) fn encode_failure_key(view: &ViewDefinition) -> Vec<u8> {
+    format!("failure/{}/{}", view.output.id.0, view.revision).into_bytes()
 }

@@ -99,9 +99,9 @@ impl Observation {
         let mut errors = self.find_failures(&views);
         let compute_status = |(view, record): (&ViewDefinition, &DefinitionRecord)| {
             let replacement = (*view != record.view).then(|| {
-                let state = match self.find_best_replica(&record.view) {
-                    Some(replica) if replica.has_failed() => replica.state.clone(),
-                    _ => ViewState::Hydrating,
+                let state = match self.reports.get_failure(&record.view) {
+                    Some(error) => ViewState::Failed { error: error.to_owned() },
+                    None => ViewState::Hydrating,
                 };
                 (record.view.clone(), state)
             });
@@ -118,11 +118,18 @@ impl Observation {
                 }
             };
             let cause = cause.or_else(|| {
-                let description = describe_replacement(&replacement.as_ref()?.1);
-                let replica = self.find_best_replica(&record.view);
-                Some(match replica.and_then(|it| it.restart_cause.as_ref()) {
-                    Some(error) => format!("{description} again after an error: {error}"),
-                    None => description,
+                let (successor, state) = replacement.as_ref()?;
+                let description = describe_replacement(state);
+                let replica =
+                    self.find_best_replica(successor).filter(|_| *state == ViewState::Hydrating);
+                Some(match replica.map(|it| (&it.state, &it.restart_cause)) {
+                    Some((ViewState::Failed { error }, _)) => {
+                        format!("{description}, and one replica has stopped: {error}")
+                    }
+                    Some((_, Some(error))) => {
+                        format!("{description} again after an error: {error}")
+                    }
+                    _ => description,
                 })
             });
             let current_replica_count =

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
-use crate::catalog::{ensure_table, replace_contents};
+use crate::catalog::{ensure_table, read_records, replace_contents};
 use crate::cluster::{ClusterSettings, DEFAULT_REPLICA_COUNT};
 use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
@@ -30,7 +30,7 @@ use crate::definition::{
 };
 use crate::metrics::{GaugeShare, METRICS};
 use crate::mirror::follow_table;
-use crate::replica::{Reports, encode_worker_key};
+use crate::replica::{Reports, encode_failure_key, encode_worker_key};
 use crate::retry::{RETRY_DELAY, serve_under_leases};
 use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
 
@@ -231,10 +231,10 @@ impl Controller<'_> {
         }
     }
 
-    /// Creates the table of the workers' reports, and removes those of workers that have left. No
-    /// assignment waits for that.
+    /// Creates the table of the workers' reports, and removes those of workers that have left and of
+    /// failed replacements that have been withdrawn. No assignment waits for that.
     async fn maintain_replica_table(&self, leadership: &Leadership) {
-        let mut changes = self.members.subscribe();
+        let (mut changes, mut view_changes) = (self.members.subscribe(), self.views.subscribe());
         loop {
             let members = changes.borrow_and_update().clone();
             if let Some(members) = members
@@ -244,7 +244,12 @@ impl Controller<'_> {
                 changes.mark_changed();
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            let _ = changes.changed().await;
+            loop {
+                tokio::select! {
+                    _ = changes.changed() => break,
+                    _ = view_changes.changed() => if self.reports.borrow().has_failures() { break },
+                }
+            }
         }
     }
 
@@ -255,6 +260,14 @@ impl Controller<'_> {
         let snapshot = self.lease.client().read(&targets, ReadTime::Latest).await?;
         let mut keys = BTreeSet::from_iter(snapshot.rows(0).map(|row| row.key));
         members.iter().for_each(|member| _ = keys.remove(&encode_worker_key(member.lease)[..]));
+        if Reports::from_iter(decode_records(snapshot.rows(0))).has_failures() {
+            // `self.views` may be older than the snapshot.
+            let table_name = get_views_table_spec().name;
+            for record in read_records::<DefinitionRecord>(self.lease.client(), &table_name).await?
+            {
+                keys.remove(&encode_failure_key(&record.view)[..]);
+            }
+        }
         // One key at a time, so that the reports of live workers cause no conflict.
         for key in keys {
             let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {

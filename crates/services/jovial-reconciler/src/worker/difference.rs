@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use jovial_client::{
-    Collection, Lease, Listen, ListenStart, ReadTarget, ReadTime, Result, Row, Rows, Timestamp,
-    UntimedUpdates, WriteHandle,
+    Collection, Error, ErrorKind, Lease, Listen, ListenStart, ReadTarget, ReadTime, Result, Row,
+    Rows, Timestamp, UntimedUpdates, WriteHandle,
 };
 
 use super::computation::Computation;
@@ -30,9 +30,12 @@ impl Difference {
     ) -> Result<Self> {
         let timestamp = computation.inputs.snapshot_timestamp();
         let sources = std::slice::from_ref(source);
-        let versioned = lease.client().attach_history_versions(sources, timestamp).await?;
-        let start = ListenStart::Snapshot(ReadTime::At(timestamp));
-        let stored = lease.listen(&[ReadTarget::all(&versioned[0])], start).await?;
+        let listen = async {
+            let versioned = lease.client().attach_history_versions(sources, timestamp).await?;
+            let start = ListenStart::Snapshot(ReadTime::At(timestamp));
+            lease.listen(&[ReadTarget::all(&versioned[0])], start).await
+        };
+        let stored = listen.await.map_err(translate_gap)?;
         let staged = lease.begin_untimed_updates(source);
         let mut difference = Self { staged, stored, stored_upper: Timestamp::MIN };
         difference.stage_rows(&computation.take_contents(), timestamp.next()).await?;
@@ -66,7 +69,7 @@ impl Difference {
             }
         }
         while self.stored_upper < stored_end {
-            let batch = self.stored.next_batch().await?;
+            let batch = self.stored.next_batch().await.map_err(translate_gap)?;
             for chunk in &batch.updates {
                 for Row { key, value, diff } in chunk.rows.iter() {
                     let unstaged = counts.get(&(key, value));
@@ -102,5 +105,13 @@ impl Difference {
         let timestamp = writer.upper();
         self.catch_up(computation, timestamp, timestamp.next()).await?;
         Ok(writer.append_untimed(self.staged, timestamp).await?)
+    }
+}
+
+/// A gap that the old definition has left is no failure of the new one, which starts again above it.
+fn translate_gap(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Compacted => Error::new(ErrorKind::Conflict, error.message),
+        _ => error,
     }
 }

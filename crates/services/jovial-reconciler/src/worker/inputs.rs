@@ -151,20 +151,6 @@ impl ViewInputs {
     }
 }
 
-/// If `timestamp` is in a past gap of one of `inputs`, returns the end of their last past gap. Each
-/// gap costs a rebuild of the view's state, so a view that stopped at every one might never catch up.
-pub(super) async fn find_gap_end(
-    client: &Client,
-    inputs: &[Collection],
-    timestamp: Timestamp,
-) -> Result<Option<Timestamp>> {
-    let descriptions = client.describe_collections(inputs).await?;
-    let present = client.get_timestamp().await?;
-    let gaps = descriptions.iter().flat_map(|it| &it.gaps).filter(|(_, end)| *end <= present);
-    let is_in_gap = gaps.clone().any(|&(start, end)| (start..end).contains(&timestamp));
-    Ok(gaps.map(|(_, end)| *end).max().filter(|_| is_in_gap))
-}
-
 async fn hold_inputs(lease: &Lease, inputs: &[Collection], since: Timestamp) -> Result<ReadHold> {
     let sinces: Vec<_> = inputs.iter().map(|input| (input.clone(), since)).collect();
     lease.acquire_holds(&sinces, HoldMode::Skippable).await

@@ -6,6 +6,7 @@
 mod computation;
 mod dataflow_thread;
 mod difference;
+mod gaps;
 mod inputs;
 mod output;
 mod peers;
@@ -108,7 +109,7 @@ fn refuse_old_epochs(assignments: &mut Vec<Assignment>, highest_epoch: &mut Epoc
 #[derive(Default)]
 struct ViewTasks {
     /// The task of each definition that is assigned to this worker.
-    tasks: BTreeMap<DefinitionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>,
+    tasks: BTreeMap<DefinitionId, AbortOnDropHandle<()>>,
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
     retraction_slots: RetractionSlots,
@@ -126,18 +127,15 @@ impl ViewTasks {
         let mut previous = std::mem::take(&mut self.tasks);
         for assignment in assignments.into_iter().filter(|it| it.worker == lease.id()) {
             let id = assignment.view.get_id();
-            if let Some((sender, task)) = previous.remove(&id) {
-                sender.send_replace(assignment);
-                self.tasks.insert(id, (sender, task));
-            } else {
-                let (sender, receiver) = watch::channel(assignment);
+            let task = previous.remove(&id).unwrap_or_else(|| {
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
                 let slots = self.retraction_slots.clone();
-                let reporter = self.reporter.add_view(id);
+                let (view, reporter) = (assignment.view, self.reporter.add_view(id));
                 let task =
-                    view::maintain_view(lease.clone(), workload, receiver, token, slots, reporter);
-                self.tasks.insert(id, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
-            }
+                    view::maintain_view(lease.clone(), workload, view, token, slots, reporter);
+                AbortOnDropHandle::new(tokio::spawn(task))
+            });
+            self.tasks.insert(id, task);
         }
     }
 }

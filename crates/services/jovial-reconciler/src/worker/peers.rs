@@ -8,8 +8,10 @@ use std::cmp::Reverse;
 
 use jovial_client::{CollectionDescription, Error, ErrorKind, Lease, LeaseId, OwnerKind, Result};
 
+use crate::catalog::read_view_assignments;
 use crate::replica::{Reports, read_reports};
-use crate::{Assignment, Succession, ViewDefinition, list_assignments};
+use crate::succession::{DefinitionState, Definitions};
+use crate::{Assignment, ViewDefinition};
 
 /// What a replica needs the handle for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +25,8 @@ pub(super) enum Purpose {
 }
 
 /// Returns whether the replica of `view` under `lease` may supersede the writer of `output`. Fails
-/// with `fenced` if it is not assigned or its definition has been replaced.
+/// with `fenced` if it is not assigned or its definition has ended, and with `invalid` if that is a
+/// replacement that has failed.
 ///
 /// A worker that is paused cannot supersede its successor if it describes `output`, then calls this,
 /// and then opens by compare-and-set. If the successor opened before the first step, the second
@@ -35,17 +38,22 @@ pub(super) async fn may_open_writer(
     purpose: Purpose,
 ) -> Result<bool> {
     let client = lease.client();
-    let mut peers = list_assignments(client, &view.cluster).await?;
-    peers.retain(|it| {
-        it.view.output.id == view.output.id
-            && (it.succession != Succession::Predecessor || it.view.revision == output.revision)
-    });
+    let mut peers = read_view_assignments(client, view).await?;
     let is_own = |it: &mut Assignment| it.worker == lease.id() && it.view.revision == view.revision;
-    let Some(own) = peers.extract_if(.., is_own).next() else {
-        let message = "the view is assigned to another worker, or has another definition";
-        return Err(Error::new(ErrorKind::Fenced, message));
-    };
-    let is_pending = own.succession == Succession::Successor && view.revision != output.revision;
+    if peers.extract_if(.., is_own).next().is_none() {
+        return Err(Error::new(ErrorKind::Fenced, "the view is assigned to another worker"));
+    }
+    // The assignments follow the record only while the cluster has a controller.
+    let mut pending_revision = None;
+    let revisions = || peers.iter().map(|it| it.view.revision).chain([view.revision]);
+    if revisions().any(|revision| revision != output.revision) {
+        let definitions = Definitions::read(client, view, output.revision).await?;
+        definitions.get_state(view.revision).check_writable()?;
+        pending_revision =
+            revisions().find(|it| definitions.get_state(*it) == DefinitionState::Pending);
+        peers.retain(|it| definitions.get_state(it.view.revision).check_writable().is_ok());
+    }
+    let is_pending = pending_revision == Some(view.revision);
     if is_pending && purpose == Purpose::RefuseReads {
         return Ok(false);
     } else if peers.is_empty() {
@@ -56,11 +64,12 @@ pub(super) async fn may_open_writer(
     let (reports, membership) =
         tokio::try_join!(read_reports(client, &view.cluster), membership.next_membership())?;
     let members = || membership.members.iter().filter(|it| !it.is_leaving);
-    let peer_count = peers.len();
-    peers.retain(|peer| members().any(|it| it.lease == peer.worker));
+    let is_lost = |peer: &Assignment| members().all(|it| it.lease != peer.worker);
+    let has_lost_replica = peers.iter().any(|it| it.view.revision == view.revision && is_lost(it));
+    peers.retain(|peer| !is_lost(peer));
     // The controller is about to give a lost replica to another worker, which may resume it.
     let has_controller = members().any(|it| it.kind == OwnerKind::Controller);
-    if purpose == Purpose::RefuseReads && peers.len() < peer_count && has_controller {
+    if purpose == Purpose::RefuseReads && has_lost_replica && has_controller {
         return Ok(false);
     }
     let reports = Reports::from_iter(reports);
@@ -74,6 +83,8 @@ pub(super) async fn may_open_writer(
         // A successor takes the handle from its predecessor, and keeps it.
         let is_taking_over = !is_same_definition && !is_pending && owner == Some(peer.worker);
         match purpose {
+            // A successor may hydrate for ever, as if one of its inputs is not written.
+            Purpose::RefuseReads if !is_same_definition => replica.needs_writer,
             Purpose::RefuseReads => !replica.has_failed() || replica.needs_writer || wins_tie,
             // A replacement begins below its `created_at` only if the predecessor has an abandoned input.
             Purpose::Recompute if is_pending && !is_same_definition && is_stalled => false,

@@ -18,7 +18,9 @@ use super::output::{ViewOutput, has_contents, matches_contents};
 use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
 use super::retraction_slots::RetractionSlots;
+use crate::catalog::ignore_conflict;
 use crate::retry::RETRY_DELAY;
+use crate::succession::check_definition;
 use crate::{ViewDefinition, retry_transient};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -108,6 +110,9 @@ impl Takeover<'_> {
                 return Err(Error::new(ErrorKind::Conflict, message));
             }
             if let Some(mut output) = exclusive.take() {
+                let check =
+                    || check_definition(self.lease.client(), self.view, description.revision);
+                retry_transient("check the definition", check).await?;
                 match (contents, difference.take()) {
                     (Contents::Foreign, Some(difference)) => {
                         difference.append(computation, output.writer()).await?;
@@ -200,12 +205,5 @@ impl Takeover<'_> {
 
     fn build_output(&self, writer: WriteHandle) -> ViewOutput {
         ViewOutput::new(self.lease, writer.with_revision(self.view.revision), self.retraction_slots)
-    }
-}
-
-fn ignore_conflict<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.kind == ErrorKind::Conflict => Ok(None),
-        result => result.map(Some),
     }
 }

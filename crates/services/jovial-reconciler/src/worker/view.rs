@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_client::{Client, Error, ErrorKind, HoldMode, Lease, Result, Timestamp};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -26,7 +26,8 @@ use tracing::Instrument;
 
 use super::computation::Computation;
 use super::dataflow_thread::{DataflowThread, is_panic};
-use super::inputs::{MAX_BATCH_INTERVAL, PROGRESS_INTERVAL, ViewInputs, find_gap_end};
+use super::gaps::GapBacklog;
+use super::inputs::{MAX_BATCH_INTERVAL, PROGRESS_INTERVAL, ViewInputs};
 use super::output::{ViewOutput, has_contents};
 use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
@@ -35,7 +36,11 @@ use super::split_points::SplitPoints;
 use super::takeover::Takeover;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
-use crate::{Assignment, Succession, ViewDefinition, Workload};
+use crate::retry::RETRY_DELAY;
+use crate::succession::{
+    DefinitionState, Definitions, check_definition, record_failure, resolve_output,
+};
+use crate::{ViewDefinition, Workload};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -45,13 +50,11 @@ const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 struct ViewTask {
     lease: Lease,
     workload: Arc<dyn Workload>,
-    assignment: watch::Receiver<Assignment>,
-    /// The output's upper when the latest run started.
-    initial_upper: Option<Timestamp>,
-    /// The output's revision at that time, or the definition's once the run has appended.
-    initial_revision: Option<u64>,
-    /// The view is recomputed, and not resumed, if its output has this upper.
-    unresumable_upper: Option<Timestamp>,
+    /// The output's upper when the latest run started, and the first timestamp that it could resume at.
+    start: Option<(Timestamp, Timestamp)>,
+    /// The view is recomputed, and not resumed, if it has this `start` again.
+    unresumable_start: Option<(Timestamp, Timestamp)>,
+    gap_backlog: GapBacklog,
     /// Whether the latest run started at the latest timestamp, and has appended nothing yet.
     is_recomputing: bool,
     split_points: SplitPoints,
@@ -65,23 +68,22 @@ struct ViewTask {
     panicked_at: Option<Timestamp>,
 }
 
-/// Maintains the replica of `assignment` until the task is aborted.
+/// Maintains the replica of `view` until the task is aborted.
 pub(super) async fn maintain_view(
     lease: Lease,
     workload: Arc<dyn Workload>,
-    assignment: watch::Receiver<Assignment>,
+    view: ViewDefinition,
     resumption_token: TaskTrackerToken,
     retraction_slots: RetractionSlots,
     reporter: ReplicaReporter,
 ) {
-    let span = tracing::info_span!("view", name = assignment.borrow().view.output.name);
+    let span = tracing::info_span!("view", name = view.output.name);
     let task = ViewTask {
         lease,
         workload,
-        assignment,
-        initial_upper: None,
-        initial_revision: None,
-        unresumable_upper: None,
+        start: None,
+        unresumable_start: None,
+        gap_backlog: GapBacklog::default(),
         is_recomputing: false,
         split_points: SplitPoints::default(),
         resumptions: resumption_token.task_tracker().clone(),
@@ -90,16 +92,15 @@ pub(super) async fn maintain_view(
         reporter,
         panicked_at: None,
     };
-    task.restart_after_errors().instrument(span).await;
+    task.restart_after_errors(view).instrument(span).await;
 }
 
 impl ViewTask {
-    async fn restart_after_errors(mut self) {
+    async fn restart_after_errors(mut self, view: ViewDefinition) {
         let mut delay = MIN_RESTART_DELAY;
         loop {
             let started_at = Instant::now();
-            let (client, view) =
-                (self.lease.client().clone(), self.assignment.borrow().view.clone());
+            let client = self.lease.client().clone();
             let progress = Notify::new();
             let error = tokio::select! {
                 Err(error) = self.run_dataflow(&view, &progress) => error,
@@ -114,7 +115,11 @@ impl ViewTask {
             }
             let is_uncomputable = match error.kind {
                 ErrorKind::Compacted => {
-                    self.unresumable_upper = self.initial_upper;
+                    let previous = std::mem::replace(&mut self.unresumable_start, self.start);
+                    // Each gap of a backlog ends one run.
+                    if previous != self.start && !self.is_recomputing {
+                        delay = MIN_RESTART_DELAY;
+                    }
                     self.is_recomputing
                 }
                 ErrorKind::Invalid => {
@@ -130,9 +135,8 @@ impl ViewTask {
                 self.reporter.report_restart(&error);
             }
             self.split_points.end_batch();
-            if is_uncomputable && self.is_pending_successor() {
-                // A retry could fence the predecessor again.
-                let _ = self.assignment.wait_for(|it| it.succession != Succession::Successor).await;
+            if is_uncomputable {
+                self.wait_until_effective(&view).await;
             }
             if started_at.elapsed() > MAX_RESTART_DELAY && !self.is_recomputing {
                 delay = MIN_RESTART_DELAY;
@@ -147,17 +151,38 @@ impl ViewTask {
         }
     }
 
-    /// Returns whether the definition is a replacement that has yet to take effect.
-    fn is_pending_successor(&self) -> bool {
-        let assignment = self.assignment.borrow();
-        assignment.succession == Succession::Successor
-            && self.initial_revision != Some(assignment.view.revision)
+    /// Keeps a failed replica of a replacement from a retry, which could fence the predecessor again,
+    /// unless another replica makes `view` take effect. Ends the replacement once all have failed.
+    async fn wait_until_effective(&self, view: &ViewDefinition) {
+        let client = self.lease.client();
+        let advance_state = async || {
+            let output = resolve_output(client, view).await?;
+            let revision = client.describe_collection(&output).await?.revision;
+            if revision == view.revision {
+                return Ok(DefinitionState::Effective);
+            }
+            let state = Definitions::read(client, view, revision).await?.get_state(view.revision);
+            if state == DefinitionState::Pending {
+                record_failure(&self.lease, view).await?;
+            }
+            Ok::<_, Error>(state)
+        };
+        let mut delay = MIN_RESTART_DELAY;
+        loop {
+            match advance_state().await {
+                Ok(DefinitionState::Effective) => return,
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "cannot read the state of the definition"),
+            }
+            tokio::time::sleep(delay).await;
+            delay = MAX_RESTART_DELAY.min(delay * 2);
+        }
     }
 
     /// Returns at once if another replica has precedence.
     async fn refuse_reads_until(&self, view: &ViewDefinition, deadline: Instant) -> Result<()> {
         let client = self.lease.client();
-        let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
+        let source = resolve_output(client, view).await?;
         let description = client.describe_collection(&source).await?;
         if !may_open_writer(&self.lease, view, &description, Purpose::RefuseReads).await? {
             tracing::info!("leaving the view to another replica");
@@ -165,6 +190,8 @@ impl ViewTask {
         }
         let generation = description.writer.map_or(0, |(generation, _)| generation);
         let writer = self.lease.open_writer_if(&source, generation).await?;
+        // A successor may have appended under `generation` since the description.
+        check_definition(client, view, client.describe_collection(&source).await?.revision).await?;
         let mut output = ViewOutput::new(&self.lease, writer, &self.retraction_slots);
         loop {
             let present = client.get_timestamp().await?;
@@ -187,14 +214,14 @@ impl ViewTask {
         let mut resumption_token = self.resumption_token.take();
         let _running = GaugeShare::new(&METRICS.running_views, 1);
         let client = self.lease.client();
-        let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
+        let source = resolve_output(client, view).await?;
         let description = client.describe_collection(&source).await?;
         let initial_upper = description.upper;
-        (self.initial_upper, self.initial_revision) =
-            (Some(initial_upper), Some(description.revision));
         let mut output_hold = None;
         if description.revision != view.revision {
-            // This fails if the definition has been replaced.
+            // The wait for a replacement's inputs has no bound.
+            resumption_token = None;
+            // This fails if the definition has ended or failed.
             may_open_writer(&self.lease, view, &description, Purpose::Continue).await?;
             // The difference from the other definition starts at the snapshot's timestamp.
             let sinces = [(source.clone(), initial_upper.previous())];
@@ -206,18 +233,26 @@ impl ViewTask {
         let gap_ends = description.gaps.iter().map(|(_, end)| *end);
         let first_timestamp =
             gap_ends.fold(initial_upper.previous().max(view.created_at), Ord::max);
-        let first_timestamp =
-            find_gap_end(client, &collections, first_timestamp.max(initial_upper))
-                .await?
-                .unwrap_or(first_timestamp);
-        self.is_recomputing = self.initial_upper == self.unresumable_upper
-            || (initial_upper > Timestamp::MIN && !has_contents(&description));
+        let next_timestamp = first_timestamp.max(initial_upper);
+        let gap_end = self.gap_backlog.find_gap_end(client, &collections, next_timestamp).await?;
+        let first_timestamp = gap_end.map_or(first_timestamp, |it| it.timestamp);
+        self.start = Some((initial_upper, first_timestamp));
+        // A gap that has grown may have an end to start at, unless it grows with each attempt.
+        let is_gap_open = gap_end.is_some_and(|it| it.is_open);
+        self.is_recomputing = self.unresumable_start.is_some_and(|(upper, timestamp)| {
+            upper == initial_upper && (timestamp == first_timestamp || is_gap_open)
+        }) || (initial_upper > Timestamp::MIN && !has_contents(&description));
         if self.is_recomputing || first_timestamp >= initial_upper {
             resumption_token = None;
         }
-        if self.is_recomputing && !has_contents(&description) && !self.resumptions.is_empty() {
-            let message = "the view has a gap, and views without one get the worker's memory first";
-            return Err(Error::new(ErrorKind::Compacted, message));
+        while self.is_recomputing && !has_contents(&description) && !self.resumptions.is_empty() {
+            if description.revision == view.revision {
+                let message =
+                    "the view has a gap, and views without one get the worker's memory first";
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
+            // A failure would be final for a replacement, and its predecessor extends the gap.
+            tokio::time::sleep(RETRY_DELAY).await;
         }
         let dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
         let timestamp = (!self.is_recomputing).then_some(first_timestamp);
@@ -235,7 +270,6 @@ impl ViewTask {
         };
         let mut output = takeover.open_output(&mut computation).await?;
         drop(output_hold);
-        self.initial_revision = Some(view.revision);
         let Computation { mut dataflow, mut inputs, updates, mut upper } = computation;
         // An append shows how far the other replicas are, unless they were known to be further.
         let mut known_upper = output.upper();

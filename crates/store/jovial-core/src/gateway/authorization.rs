@@ -196,6 +196,21 @@ fn authorize_names(principal: &Principal, names: &[String]) -> Verdict {
     })
 }
 
+/// Returns whether `request` leaves the rows and the write handle of a view alone, or `role` maintains those.
+fn can_write_views(role: &Role, request: &DataRequest) -> bool {
+    let DataRequest::Mutate { mutation, .. } = request else { return true };
+    match mutation {
+        _ if matches!(role, Role::Worker | Role::ClusterWorker { .. }) => true,
+        // A session supersedes the handle to cancel a replacement.
+        Mutation::OpenWriters(_) => *role == Role::Session,
+        Mutation::ShareWriter { .. }
+        | Mutation::Append(_)
+        | Mutation::AdvanceSources(_)
+        | Mutation::StageUpdates { .. } => false,
+        _ => true,
+    }
+}
+
 pub fn authorize_data(
     principal: &Principal,
     access_set: &AccessSet<'_>,
@@ -233,6 +248,12 @@ pub fn authorize_data(
     access_set.try_visit(|touch| {
         let collection = touch.collection;
         authorize_collection(principal, touch.access, collection, tenants)?;
+        if !can_write_views(&principal.role, access_set.0) {
+            let is_view = tenants.get_collection(collection).is_some_and(|it| it.cluster.is_some());
+            require(!is_view, principal, || {
+                format!("write collection {collection}, a view that only its workers write")
+            })?;
+        }
         if !is_maskable
             && needs_entry(&principal.role, touch.access)
             && tenants.is_removed(collection)

@@ -38,6 +38,11 @@ impl Session {
         let entry = self.find_lease(caller, request.lease)?;
         let permit = self.write_state.take_units(caller, TARGET_OVERHEAD_BYTES)?;
         let source = self.resolve_current_collections(caller, &[&request.source]).await?.remove(0);
+        let catalog_entry = self.client.get_catalog_entries(&[source.id()]).await?.remove(0);
+        if catalog_entry.is_some_and(|it| it.cluster.is_some()) {
+            let message = format!("source {source} is a view, which only its workers may write");
+            return Err(Error::new(ErrorKind::Denied, message));
+        }
         let writer = match request.expected_generation {
             Some(generation) => entry.lease.open_writer_if(&source, generation).await,
             None => entry.lease.open_writer(&source).await,

@@ -181,8 +181,13 @@ fn authorize_each_data_request() {
 fn authorize_each_mutation() {
     for (variant, _) in list_variants::<Mutation>() {
         let expected = match &*variant {
-            "OpenWriters" | "Append" | "AdvanceSources" | "ShareWriter" | "Stage"
-            | "StageUpdates" | "SetMetadata" => {
+            "OpenWriters" => {
+                [SOURCE_WRITERS, "session worker worker:c1", "session worker", "session"]
+            }
+            "Append" | "AdvanceSources" | "ShareWriter" | "StageUpdates" => {
+                [SOURCE_WRITERS, "worker worker:c1", "worker", "session"]
+            }
+            "Stage" | "SetMetadata" => {
                 [SOURCE_WRITERS, SOURCE_WRITERS, "session worker tenant:a", "session"]
             }
             "AcquireHolds" | "AcquireSkippableHolds" => {
