@@ -25,7 +25,7 @@ they go on. Views are refused like any source, since their uppers fall too.
 **Cost.** Every recovery of a partition needs `recover accept`. Until then, a call that describes many collections fails if one is refused, as the
 console's list of frontiers does. The three old rules remain, in `losses/version_3.rs`, only so that 0.5.0's log entries replay.
 
-**Model.** `forced_recovery` finds a counterexample of at most four steps without each part. Its atomicity holds only without moves: a table that moves after
+**Model.** `forced_recovery` finds a counterexample without each part. Release 0.6.0 checked its atomicity only without moves: a table that moves after
 a shared commit, and then loses every later copy, lacks its part of a commit that no rebuilt partition took part in. `bugs/partner-of-lost-table-is-unnamed.md` has the rule for that.
 
 **Simulator.** The profile `recovery` rebuilds every partition, so it refuses everything, and hid every bug of the tables on intact disks. `partial-recovery` has nine nodes,

@@ -23,6 +23,8 @@ enum Rule {
     RefuseFrozenCopies,
     /// A table with a commit that it shares with a rebuilt partition is refused.
     RefuseSharedCommits,
+    /// Every table is refused if an origin has deleted its copy of one whose import may be lost.
+    RefuseAfterLostDeparture,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,8 @@ struct TableCopy {
     shared_partitions: u8,
     move_count: u8,
     is_frozen: bool,
+    /// That of its move, if it is frozen.
+    destination: usize,
     is_refused: bool,
 }
 
@@ -50,7 +54,8 @@ struct State {
     /// For each table, a bit for each acknowledged write.
     acknowledged: [u8; 2],
     write_count: u8,
-    has_moved: bool,
+    /// A copy that had moved to the survivor's partition was deleted after the survivor's state.
+    has_lost_departure: bool,
     is_recovered: bool,
 }
 
@@ -72,6 +77,11 @@ impl State {
         self.write_count += 1;
     }
 
+    fn delete_frozen_copy(&mut self, partition: usize) {
+        let destination = self.partitions[partition][0].take().map(|copy| copy.destination);
+        self.has_lost_departure |= self.survivor.is_some_and(|it| Some(it.0) == destination);
+    }
+
     fn recover_partition(&mut self, rules: Rules<Rule>, rebuilt: usize, survivor: Partition) {
         self.partitions[rebuilt] = survivor;
         for (partition, copies) in self.partitions.iter_mut().enumerate() {
@@ -79,7 +89,8 @@ impl State {
                 let is_shared = partition != rebuilt && copy.shared_partitions >> rebuilt & 1 == 1;
                 copy.is_refused = partition == rebuilt && rules.has(RefuseRebuiltPartition)
                     || copy.is_frozen && rules.has(RefuseFrozenCopies)
-                    || is_shared && rules.has(RefuseSharedCommits);
+                    || is_shared && rules.has(RefuseSharedCommits)
+                    || self.has_lost_departure && rules.has(RefuseAfterLostDeparture);
             }
         }
         if self.find_latest(1).is_none() {
@@ -117,14 +128,15 @@ impl Model for Scenario {
             if partition != owner && copy.move_count < MAX_MOVE_COUNT {
                 steps.add(("move table 0 to", partition), |next| {
                     let move_count = copy.move_count + 1;
-                    next.has_moved = true;
+                    next.delete_frozen_copy(partition);
                     next.partitions[partition][0] = Some(TableCopy { move_count, ..copy });
-                    next.partitions[owner][0] = Some(TableCopy { is_frozen: true, ..copy });
+                    next.partitions[owner][0] =
+                        Some(TableCopy { is_frozen: true, destination: partition, ..copy });
                 });
             }
             if state.partitions[partition][0].is_some_and(|it| it.is_frozen) {
                 steps.add(("delete the frozen copy in", partition), |next| {
-                    next.partitions[partition][0] = None;
+                    next.delete_frozen_copy(partition);
                 });
             }
             for has_refused_entry in [false, true].into_iter().filter(|_| state.survivor.is_none())
@@ -143,8 +155,6 @@ impl Model for Scenario {
         }
     }
 
-    /// A table that returns to an earlier copy can also lose commits of intact partitions. It is
-    /// refused, but the other tables of those commits are exact, and are served.
     fn find_violation(&self, state: &State) -> Option<Property> {
         let copies = [0, 1].map(|table| state.find_latest(table).map(|(_, copy)| copy));
         let served_writes = copies.map(|it| it.filter(|it| !it.is_refused).map(|it| it.writes));
@@ -158,7 +168,7 @@ impl Model for Scenario {
         };
         find_first([
             ((0..2).any(is_changed), Property::ExactRead),
-            (!state.has_moved && (0..2).any(has_lost_part), Property::Atomicity),
+            ((0..2).any(has_lost_part), Property::Atomicity),
         ])
     }
 
@@ -183,6 +193,6 @@ fn fail_without_each_rule() {
             Property::ExactRead,
             &[RefuseRebuiltPartition, IncludeLostCreations, RefuseFrozenCopies],
         ),
-        (Scenario, Property::Atomicity, &[RefuseSharedCommits]),
+        (Scenario, Property::Atomicity, &[RefuseSharedCommits, RefuseAfterLostDeparture]),
     ]);
 }
