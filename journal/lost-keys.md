@@ -31,7 +31,10 @@ ordinary commits go on. A caller that chooses its keys has to date them. An impo
 ## Cost
 
 A session caches the result for each table of keys, under the newest lease that it was read for, because a recovery fences every lease. So a keyed commit costs one
-lookup in a hash map, and one request for the first commit of each tenant under each new lease.
+lookup in a hash map, and one request for the first commit of each tenant under each new lease. The ids of its tables add 16 bytes to a record of 193.
+
+On a refused table, a generated key takes three calls in place of one. In one run of 100 commits each, with a debug build on an overloaded machine, the median was
+117 ms against 36 ms for a key that was dated from the start.
 
 ## Restores
 

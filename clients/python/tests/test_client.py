@@ -18,6 +18,7 @@ import pytest
 from conftest import BINARY, Cluster, start_cluster, wait_until
 
 import jovial
+from jovial._connection import Session
 from jovial.v1 import session_pb2 as api
 
 LARGE_ROW_COUNT = 10_000
@@ -622,3 +623,22 @@ def test_resume_listen_of_slow_caller(client: jovial.Client, table: str) -> None
     while not take_batch():
         pass
     assert keys == [b"%05d" % index for index in range(commit_count)]
+
+
+def test_date_only_a_generated_key_after_its_refusal(client: jovial.Client, table: str) -> None:
+    call, dates = Session.call, []
+
+    def refuse_undated_keys(session: Session, request: Any, *arguments: Any) -> Any:
+        if getattr(request, "idempotency_key", None):
+            dates.append(request.key_created_at)
+            if not request.key_created_at:
+                raise jovial.CompactedError("a forced recovery may have lost the idempotency_key")
+        return call(session, request, *arguments)
+
+    with mock.patch.object(Session, "call", refuse_undated_keys):
+        with client.transaction() as generated:
+            generated.write(table, "generated", "")
+        with pytest.raises(jovial.CompactedError), client.transaction(table) as given:
+            given.write(table, "given", "")
+    assert dates[0] == dates[2] == 0 < dates[1] < generated.timestamp
+    assert [row.key for row in client.scan(table)] == [b"generated"]
