@@ -41,7 +41,7 @@ impl KeyedCommit<'_> {
     ///
     /// `tables` has those that now have the commit's names or `repeated_names`, and all tables of each
     /// tenant in which one of the former is missing. If the record has no names, a repeat's
-    /// `repeated_names` stand for them, and `tables` has all of the key's tenant.
+    /// `repeated_names` or else the key's tenant stand for them, and `tables` has all of that tenant.
     pub fn find_loss<'t>(
         &self,
         key_table: &TableOrigin,
@@ -75,7 +75,11 @@ impl KeyedCommit<'_> {
                 check_table(tables.get_key_value(name)?, WrittenHistory::Name, restores)
             };
             let loss = repeated_names.iter().find_map(check_name);
-            return loss.or_else(|| iter_tenant(self.tenant).find_map(check_as_written));
+            let check_own = |entry| match repeated_names.is_empty() {
+                true => check_table(entry, WrittenHistory::AnyOwner, RestoreEvidence::Unmarked),
+                false => check_as_written(entry),
+            };
+            return loss.or_else(|| iter_tenant(self.tenant).find_map(check_own));
         }
         self.list_names().iter().enumerate().find_map(|(index, name)| {
             let id = self.ids.get(index).copied().filter(|_| !is_key_restored);

@@ -99,6 +99,14 @@ impl Model {
             for ids in [&ids[..], &[]] {
                 assert!(has_commit != Some(false) || !is_accepted(ids), "seed={seed}, ids={ids:?}");
             }
+            // A key of release 0.5.0 has no names, and a query for its outcome adds none.
+            let (timestamp, restored_ids) = (commit.timestamp, &vec![]);
+            let unnamed =
+                KeyedCommit { tenant: "t", timestamp, names: None, ids: &[], restored_ids };
+            for repeated_names in [std::slice::from_ref(&commit.name), &[]] {
+                let loss = unnamed.find_loss(&KEY_TABLE, &self.tables, repeated_names);
+                assert!(has_commit != Some(false) || loss.is_some(), "seed={seed}");
+            }
             let has_loss = self.tables.values().any(|it| it.lost_until > commit.timestamp);
             assert!(has_commit != Some(true) || has_loss || is_accepted(&ids), "seed={seed}");
         }
