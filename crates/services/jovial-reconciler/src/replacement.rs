@@ -110,11 +110,14 @@ impl Request<'_> {
     async fn write_record(&mut self) -> Result<Option<ViewDefinition>> {
         let (lease, client, name) = (self.lease, self.lease.client(), self.name);
         let records = list_records(client).await?;
-        let is_named = |it: &&DefinitionRecord| it.view.output.name == name && !it.is_dropping;
+        let is_named = |it: &&DefinitionRecord| it.view.output.name == name;
         let Some(record) = records.iter().find(is_named) else {
             let message = format!("view does not exist: name={name:?}");
             return Err(Error::new(ErrorKind::NotFound, message));
         };
+        if record.is_dropping {
+            return Err(Error::new(ErrorKind::Conflict, format!("view {name} is being dropped")));
+        }
         if self.is_requested(&record.view) && !record.is_withdrawn {
             return Ok(Some(record.view.clone()));
         }

@@ -106,6 +106,7 @@ impl ViewTask {
                 Err(error) = self.run_dataflow(&view, &progress) => error,
                 error = wait_for_unusable_collection(&client, &view, &progress) => error,
             };
+            let error = remove_row_key(error);
             match error.kind {
                 ErrorKind::Fenced => tracing::info!(%error, "superseded"),
                 _ => {
@@ -305,6 +306,15 @@ impl ViewTask {
     }
 }
 
+/// Cuts the message at a parameter `key`, which a read's error has for a row whose count overflows. No
+/// erasure covers the worker's log and its reports.
+fn remove_row_key(mut error: Error) -> Error {
+    if let Some(index) = error.message.find(" key=") {
+        error.message.truncate(error.message[..index].trim_end_matches([',', ':']).len());
+    }
+    error
+}
+
 /// Returns an error once `view` makes no `progress` and has a dropped collection or an input with
 /// offsets. Its listen does not report offsets, nor a drop while the view computes or repeats an append.
 async fn wait_for_unusable_collection(
@@ -327,5 +337,16 @@ async fn wait_for_unusable_collection(
         {
             return error;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn remove_key_from_error_of_a_read() {
+        let error = Error::invalid(r#"overflow: collection=3, key="a key=b", count=9"#);
+        assert_eq!(remove_row_key(error), Error::invalid("overflow: collection=3"));
     }
 }
