@@ -260,6 +260,30 @@ def test_keep_replica_count_despite_late_copies(
     client.set_replica_count(name, 1)
 
 
+def test_keep_view_definitions_despite_late_copies(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    tenant, names = table.partition("/")[0], [f"{table}-{index}" for index in range(2)]
+    expected = dict.fromkeys(names, "count")
+    for name in names:
+        client.create_view(name, cluster="c1", op="count", inputs=[table])
+
+    def run_step(generator: random.Random) -> None:
+        # A view that is hydrating or being replaced has a cause.
+        wait_until(lambda: not any(view.cause for view in client.list_views(tenant)))
+        assert {view.name: view.op for view in client.list_views(tenant)} == expected
+        name, op = generator.choice(names), generator.choice(["count", "sum", "union", "swap"])
+        if op == "swap":
+            client.swap_collections(*names)
+            expected.update(zip(names, [expected[it] for it in reversed(names)], strict=True))
+        else:
+            client.replace_view(name, plan=op, inputs=[table])
+            expected[name] = op
+
+    run_steps(network, 0, 12, run_step)
+    client.drop_collections(table, cascade=True)
+
+
 def test_end_children_and_streams_of_lease_whose_close_is_lost(
     network: Network, client: jovial.Client, table: str
 ) -> None:

@@ -512,9 +512,11 @@ class Client:
     ) -> None:
         """Changes the definition of a view, and waits without a timeout until that has hydrated.
 
-        Raises `InvalidError` if it cannot be computed. The view then keeps its definition.
+        Raises `InvalidError` if it cannot be computed. The view then keeps its definition. Raises
+        `ConflictError` if another call changes the view meanwhile.
         """
         request = api.ReplaceViewRequest(name=name, op=op, plan=plan, inputs=inputs)
+        request.issued_at = self._fetch_timestamp()
         while not self._connection.repeat_change(request, api.ReplaceViewResponse).is_replaced:
             pass
 

@@ -53,12 +53,15 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         caller.authorize_collections(&request.inputs)?;
         let _permit = self.take_name_memory(caller, &request.inputs)?;
-        let api::ReplaceViewRequest { name, op, inputs, plan, .. } = request;
+        let api::ReplaceViewRequest { name, op, inputs, plan, issued_at } = request;
+        let issued_at = issued_at.map(Timestamp);
         let (plan, workload) = self.select_plan(op, plan)?;
         let lease = self.get_lease().await?;
         let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         // Each step is one transaction, so the call may be cancelled.
-        let begin = jovial_reconciler::begin_replacement(&lease, &*workload, &name, &plan, &inputs);
+        let begin = jovial_reconciler::begin_issued_replacement(
+            &lease, &*workload, &name, &plan, &inputs, issued_at,
+        );
         let view = begin.await.map_err(translate_fenced)?;
         let wait = jovial_reconciler::wait_for_replacement(&lease, &view);
         let result = tokio::time::timeout(REPLACEMENT_WAIT, wait).await.ok().transpose();
