@@ -102,3 +102,15 @@ def test_stop_plan_whose_own_condition_keeps_failing(client: jovial.Client, tabl
     with pytest.raises(jovial.ConflictError):
         client.read_then_write([jovial.Target(table, key="other")], plan)
     assert len(snapshots) == 2
+
+
+@pytest.mark.xfail(raises=jovial.InvalidError, strict=True, reason="no precondition is left")
+def test_upsert_several_tables_in_plan_with_most_targets(client: jovial.Client, table: str) -> None:
+    names = [f"{table}-{index}" for index in range(5)]
+    client.create_collections(*names)
+
+    def plan(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        for name in names:
+            transaction.upsert(name, "key", "")
+
+    client.read_then_write([jovial.Target(table, key=str(it)) for it in range(4096)], plan)

@@ -220,6 +220,20 @@ def test_keep_savepoint_despite_late_copies(
     run_steps(network, 0, 10, run_step)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a savepoint has no version")
+def test_keep_recreated_savepoint_despite_late_advance(
+    network: Network, client: jovial.Client, table: str
+) -> None:
+    name, history = f"{table}-savepoint", f"{table}-history"
+    client.create_collections(history, retention_ms=TTL_MS)
+    since = client.create_savepoint(name, history, ttl_ms=TTL_MS).since
+    wait_until(lambda: client.advance_savepoint(name).since > since)
+    client.drop_savepoint(name)
+    client.create_savepoint(name, history, ttl_ms=TTL_MS, timestamp=since)
+    network.deliver_copies(random.Random(0), len(network.copies))
+    assert client.get_savepoint(name).since == since
+
+
 def test_send_new_time_to_live_once(network: Network, client: jovial.Client, table: str) -> None:
     name = client.create_savepoint(f"{table}-savepoint", table, ttl_ms=TTL_MS).name
     network.choose_fault = lambda it: "response" if getattr(it, "ttl_ms", 0) else None
