@@ -46,7 +46,6 @@ def test_limit_tenant_to_listing_itself(tenant_client: jovial.Client) -> None:
         tenant_client.drop_tenant("own")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the check for views is not atomic with the drop")
 def test_refuse_drop_or_concurrent_view_of_another_tenant() -> None:
     with (
         start_cluster() as cluster,
