@@ -17,8 +17,9 @@ entries, so the change needs no cluster version.
 | Replace one voter at a time | a1, b1, c can pass through b1, b2, c, unless the replica layer knows the zones |
 | Commit the entry itself with the old voters alone, as before | Committed on a1 and b, it leaves no electable log if b is lost |
 | Remove the old voter in that entry | It deletes its replica while a quorum may not know of the commit, and still need its vote. So it stays a learner for one more entry |
-| Let a voter of the pending membership campaign | The model found a stop in four steps. The entry reaches nobody, c wins the next term, its first entry reaches only the learner, and c is lost. The old leader then needs the learner's vote, whose log is later |
-| **Let a learner campaign when it refuses a vote for its longer log** | Covers both. It counts in no quorum, never serves, and resigns once its first entry is committed |
+| Let only a voter of the pending membership campaign | The model found a stop in four steps. The entry reaches nobody, c wins the next term, its first entry reaches only the learner, and c is lost. The old leader then needs the learner's vote, whose log is later |
+| Let only a learner campaign that has refused a vote for its longer log | A tester of this change found a stop with no fault but one lost heartbeat: if all voters are replaced, the old ones can apply that first, and then nobody asks for a vote. The model had missed it, since it let any node campaign |
+| **Let both campaign** | The model now has the real triggers, and needs each. Such a learner counts in no quorum, never serves, and resigns once its first entry is committed |
 
 **Tests.** `replica::tests::zones` loses each zone at each step of seven changes, with three and five voters. The `replication` model has the property `ZoneTolerance`,
 which the earlier steps violate. `elect_after_a_lost_leader_left_the_longest_log_on_a_learner` has the model's counterexample.

@@ -36,7 +36,9 @@ enum Rule {
     CommitUnderBothMemberships,
     /// A candidate with an unapplied membership entry needs a quorum of that membership too.
     ElectUnderBothMemberships,
-    /// A learner campaigns too, without a vote of its own.
+    /// A voter of only the unapplied membership campaigns too.
+    CampaignAsPendingVoter,
+    /// A learner campaigns if it has refused a vote for its longer log.
     CampaignAsLearner,
     /// A recovering replica is trusted only once its rejoin entry is committed.
     CommitRejoinEntry,
@@ -222,13 +224,12 @@ impl Scenario {
         let candidate = state.nodes[id];
         let (voters, pending_voters) =
             (self.get_voters(&candidate), self.get_pending_voters(&candidate));
-        let candidates = if rules.has(CampaignAsLearner) { u8::MAX } else { voters };
         let is_current = |it: usize| {
             state.nodes[it].log.get_last_position() <= candidate.log.get_last_position()
         };
         let recovering = supporter_mask & select_nodes(|it| state.nodes[it].is_recovering);
         let trusted = supporter_mask & !recovering;
-        contains_bit(supporter_mask & candidates, id)
+        contains_bit(supporter_mask, id)
             && supporter_mask & !((voters | pending_voters | 1 << id) & select_nodes(is_current))
                 == 0
             && has_quorum(voters, trusted, recovering)
@@ -236,10 +237,38 @@ impl Scenario {
                 || !rules.has(ElectUnderBothMemberships))
     }
 
+    /// Returns the nodes among `live_mask` that campaign while they have no leader. The steps of the
+    /// model let any node campaign.
+    fn find_candidates(&self, rules: Rules<Rule>, state: &State, live_mask: u8) -> u8 {
+        let get_electors = |id: usize| {
+            self.get_voters(&state.nodes[id]) | self.get_pending_voters(&state.nodes[id])
+        };
+        let get_position = |id: usize| state.nodes[id].log.get_last_position();
+        let mut candidates = live_mask
+            & select_nodes(|id| match rules.has(CampaignAsPendingVoter) {
+                true => contains_bit(get_electors(id), id),
+                false => contains_bit(self.get_voters(&state.nodes[id]), id),
+            });
+        for _ in (0..self.node_count).filter(|_| rules.has(CampaignAsLearner)) {
+            let is_refused_by = |id, candidate| {
+                contains_bit(candidates, candidate)
+                    && contains_bit(get_electors(candidate), id)
+                    && get_position(id) > get_position(candidate)
+            };
+            candidates |= live_mask & select_nodes(|id| (0..4).any(|it| is_refused_by(id, it)));
+        }
+        candidates
+    }
+
     fn survives_each_zone(&self, rules: Rules<Rule>, state: &State) -> bool {
         self.zones.iter().all(|zone| {
+            let candidates = self.find_candidates(rules, state, !zone);
             let mut supporter_masks = (0..1u8 << self.node_count).filter(|mask| mask & zone == 0);
-            supporter_masks.any(|mask| (0..4).any(|id| self.can_elect(rules, state, id, mask)))
+            supporter_masks.any(|mask| {
+                (0..4).any(|id| {
+                    contains_bit(candidates, id) && self.can_elect(rules, state, id, mask)
+                })
+            })
         })
     }
 
@@ -558,6 +587,9 @@ const MOVE_IN_ZONE: Scenario = Scenario {
     zones: &[0b0001, 0b1010, 0b0100],
     ..PROMOTION
 };
+/// Every voter is replaced, and no node is lost.
+const MOVE_OF_ALL_VOTERS: Scenario =
+    Scenario { voter_sets: [0b0011, 0b1100, 0], zones: &[0], ..MOVE_IN_ZONE };
 
 #[test]
 fn keep_applied_entries_across_elections() {
@@ -584,6 +616,7 @@ fn keep_applied_entries_across_joint_replacements() {
 #[test]
 fn survive_the_loss_of_any_zone_at_each_step_of_a_move() {
     assert_safe(MOVE_IN_ZONE);
+    assert_safe(MOVE_OF_ALL_VOTERS);
 }
 
 #[test]
@@ -613,6 +646,7 @@ fn fail_without_each_rule() {
         ),
         (FOUR_TERMS, property, &[RequireEqualTerms]),
         (MOVE_IN_ZONE, Property::ZoneTolerance, &[CampaignAsLearner]),
+        (MOVE_OF_ALL_VOTERS, Property::ZoneTolerance, &[CampaignAsPendingVoter]),
         (
             PROMOTION,
             property,

@@ -294,7 +294,7 @@ impl Raft {
         }
         if now >= self.get_campaign_time(node_state) {
             // A replica whose sync has stalled would win the pre-vote, and then not get its request out.
-            if self.core.is_voter() && !self.core.log.is_synced() {
+            if self.core.is_elector() && !self.core.log.is_synced() {
                 return None;
             }
             self.start_election(node_state);
@@ -312,7 +312,7 @@ impl Raft {
             }
         }
         self.jitter = node_state.random.random();
-        if self.core.is_voter() {
+        if self.core.is_elector() {
             self.campaign(VoteKind::PreVote);
         }
         if let (Role::Candidate(previous), Role::Candidate(next)) = (previous_role, &mut self.role)

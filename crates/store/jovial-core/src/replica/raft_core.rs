@@ -106,6 +106,12 @@ impl RaftCore {
         self.membership.voters.contains(&self.node)
     }
 
+    /// Returns whether it is a voter of the applied membership or of a pending one. All old voters
+    /// may have applied their demotion before any new one has.
+    pub fn is_elector(&self) -> bool {
+        self.get_quorum().list_electors().contains(&self.node)
+    }
+
     pub fn is_trusted(&self) -> bool {
         self.identity.trust == Trust::Trusted
     }

@@ -88,6 +88,24 @@ fn elect_after_a_lost_leader_left_the_longest_log_on_a_learner() {
 }
 
 #[test]
+fn elect_after_only_the_old_voters_have_applied_their_replacement() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    (5..=6).for_each(|id| cluster.start_node(id, GroupLog::default(), None));
+    cluster.set_target(&[4, 5, 6], false);
+    let is_voter = |cluster: &Cluster, id| {
+        cluster.get_status(id).members.iter().any(|it| it.node.0 == id && it.is_voter)
+    };
+    let is_demoted = (0..10_000).any(|_| {
+        cluster.run_for(1);
+        !is_voter(&cluster, 1)
+    });
+    cluster.run_filtered(1, |_, to, _| to <= 3);
+    assert!(is_demoted && !(1..=6).any(|id| is_voter(&cluster, id)));
+    cluster.run_for(5000);
+    assert!(cluster.find_leader().is_some_and(|id| id >= 4));
+}
+
+#[test]
 fn wait_for_operator_if_two_wiped_voters_take_group_for_new() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     // The survivor's term must exceed that of a first pre-vote.
