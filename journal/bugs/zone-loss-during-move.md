@@ -21,7 +21,11 @@ entries, so the change needs no cluster version.
 | Let only a learner campaign that has refused a vote for its longer log | A tester of this change found a stop with no fault but one lost heartbeat: if all voters are replaced, the old ones can apply that first, and then nobody asks for a vote. The model had missed it, since it let any node campaign |
 | **Let both campaign** | The model now has the real triggers, and needs each. Such a learner counts in no quorum, never serves, and resigns once its first entry is committed |
 
-**Tests.** `replica::tests::zones` loses each zone at each step of seven changes, with three and five voters. The `replication` model has the property `ZoneTolerance`,
+**The catalog's targets.** The same tester found that the authority and the catalog still shrank from five voters to three through four, since the balancer removed
+one replica in each plan. It now removes, and adds, both in one. It also found that a growth which had lost a zone blocked `node remove`: a replica that never became
+a voter now leaves the target without a condition.
+
+**Tests.** `give_the_authority_no_target_of_four_voters` and `remove_a_zone_that_was_lost_while_the_authority_grew` cover the targets. `replica::tests::zones` loses each zone at each step of seven changes, with three and five voters. The `replication` model has the property `ZoneTolerance`,
 which the earlier steps violate. `elect_after_a_lost_leader_left_the_longest_log_on_a_learner` has the model's counterexample.
 
 **Cost.** None for commits. A move logs as many entries as before. A move of several voters waits for its slowest copy, unless a voter that leaves is down.

@@ -41,7 +41,6 @@ def is_erased(cluster, tenant):
     return cluster.run_command("tenant", "show", tenant).error == "not_found"
 
 
-@pytest.mark.known_issue("the cause of a view's failure, in `system`, quotes a key")
 def test_erase_key_of_failed_view(cluster, is_control):
     cluster.start_store()
     start_overflowing_view(cluster, is_control)
@@ -52,7 +51,6 @@ def test_erase_key_of_failed_view(cluster, is_control):
     assert cluster.list_files_with_text(KEY) == []
 
 
-@pytest.mark.known_issue("`monitor` sees the cause of a view's failure, which quotes a key")
 def test_hide_key_of_failed_view_from_monitor(cluster, is_control):
     cluster.enable_tls()
     cluster.start_store()
@@ -80,7 +78,6 @@ def test_log_no_late_write_to_erased_table(cluster, is_control):
     assert cluster.list_files_with_text(KEY) == []
 
 
-@pytest.mark.known_issue("the check for other tenants' views omits those of dropped tables")
 def test_refuse_erasure_while_view_has_rows_of_dropped_table(cluster, is_control):
     cluster.start_store()
     cluster.start_compute_cluster()

@@ -28,7 +28,6 @@ def set_metadata(cluster, table, byte_count, version=0):
     return cluster.call_session("set-metadata", **fields)
 
 
-@pytest.mark.known_issue("the preconditions of upserts with long keys exceed a request's size")
 def test_commit_upserts_with_long_keys(cluster, is_control):
     (table,) = start_store_with_tables(cluster, 1)
     operation = "write" if is_control else "upsert"
@@ -37,10 +36,6 @@ def test_commit_upserts_with_long_keys(cluster, is_control):
     assert commit.require_success(unless="invalid").is_ok
 
 
-@pytest.mark.known_issue(
-    "a Python stream's batch omits preconditions from its size, which shows once it has a backlog",
-    strict=False,
-)
 def test_stream_required_values_from_python(cluster, is_control):
     (table,) = start_store_with_tables(cluster, 1)
     keys, value = list(map(str, range(1500))), "v" * 10_000
@@ -60,7 +55,6 @@ def test_stream_required_values_from_python(cluster, is_control):
     assert errors == []
 
 
-@pytest.mark.known_issue("a session counts the tables of a stream's earlier transactions")
 def test_limit_tables_for_each_transaction_of_stream(cluster, is_control):
     tables = start_store_with_tables(cluster, 4200)
     parts = (tables[:2000], tables[:2200] if is_control else tables[2000:])

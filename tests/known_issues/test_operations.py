@@ -12,7 +12,6 @@ def list_node_states(cluster):
     return [node["state"] for node in cluster.run_step("node", "list").lines]
 
 
-@pytest.mark.known_issue("`node remove` sends one mutation for each node")
 def test_remove_no_node_if_removal_is_refused(cluster, is_control):
     node_count, removed_count = (3, 1) if is_control else (5, 3)
     cluster.start_store(node_count=node_count)

@@ -940,7 +940,9 @@ async fn close_source(lease: &Lease, name: &str, key: &str) -> jovial_client::Co
 /// Reads the closed `source` at a time that outlasts the test, and drops it.
 async fn read_ahead_and_drop(client: &Client, source: jovial_client::Collection) {
     let time = ReadTime::At(client.get_timestamp().await.unwrap() + 100 * TIMEOUT);
-    client.read(&[ReadTarget::all(&source)], time).await.unwrap();
+    let version = client.describe_collection(&source).await.unwrap().history_version;
+    let target = ReadTarget::all(&source.with_history_version(Some(version)));
+    client.read(&[target], time).await.unwrap();
     client.drop_collections(&[source]).await.unwrap();
 }
 

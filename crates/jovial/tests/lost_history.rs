@@ -388,6 +388,20 @@ async fn refuse_unknown_keys_and_imports_whose_rows_a_recovery_may_have_kept_alo
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 
+    // A recovery whose survivor has confirmed nothing since the moves refuses every table.
+    for _ in 0..2 {
+        let write = r#"{"writes": [{"table": "t/beside", "key": "later", "value": ""}]}"#;
+        let mut command = crate::common::create_command(&["commit"]);
+        command.env("JOVIAL_STORE", fleet.cluster.addresses().join(","));
+        crate::common::run_command(command, write).expect_success();
+    }
+    let get_applied_index = |index: &usize| {
+        let replicas = fleet.cluster.get_node_status(*index).unwrap().replicas;
+        replicas.iter().find(|it| it.group == *lost).unwrap().applied_index
+    };
+    let applied_index = lost_nodes.iter().map(get_applied_index).max().unwrap();
+    wait_until("the survivor to catch up", || get_applied_index(&lost_nodes[0]) >= applied_index);
+
     fleet.cluster.nodes[lost_nodes[0]].kill();
     let kept_at = commit_key(&mut session, "orphan").await.timestamp;
     import(&fleet, "orphan").expect_success();

@@ -152,6 +152,11 @@ fn refuse_to_skip_imported_rows_of_which_the_table_has_none() {
     cluster.run_with_input(&["import", "t/a", &file], "").expect_error("compacted");
     cluster.run(&["import", "t/a", &file, "--label", "again"]);
     assert_eq!(cluster.read_keys("t/a"), ["a", "b"]);
+
+    let rows = [1, -1].map(|diff| format!(r#"{{"key": "c", "value": "", "diff": {diff}}}"#));
+    std::fs::write(&file, rows.join("\n")).unwrap();
+    cluster.run(&["import", "t/a", &file]);
+    assert_eq!(cluster.run(&["import", "t/a", &file])[0]["skipped_row_count"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -227,7 +227,10 @@ async fn compute_views_that_read_or_are_successors_of_sources_that_answered_in_a
     for name in ["t/source", "t/view"] {
         let source = fixture.load_source(name, "old", Timestamp::MAX).await.source().clone();
         let future = ReadTime::At(fixture.get_timestamp().await + HOUR);
-        assert_eq!(fixture.read_values(&source, future).await.unwrap(), ["old"]);
+        let version =
+            fixture.fleet.client.describe_collection(&source).await.unwrap().history_version;
+        let versioned = source.with_history_version(Some(version));
+        assert_eq!(fixture.read_values(&versioned, future).await.unwrap(), ["old"]);
         fixture.drop_collection(&source).await;
     }
     let source = fixture.load_source("t/source", "new", Timestamp::MAX).await.source().clone();

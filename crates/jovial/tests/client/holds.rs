@@ -207,7 +207,7 @@ async fn check_gap_against_latest_downgrade() {
     let fixture = Fixture::start().await;
     for (downgrades, is_refused) in [([7, 20], true), ([15, 40], false)] {
         let spec = CollectionSpec::source(format!("a/{is_refused}")).with_retention(10 * TIMEOUT);
-        let source = fixture.create(spec).await;
+        let source = fixture.attach_version(&fixture.create(spec).await).await;
         let writer = fixture.lease.open_writer(&source).await.unwrap();
         writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
         let sinces = [(source.clone(), Timestamp(5))];
@@ -228,6 +228,7 @@ async fn check_gap_against_latest_downgrade() {
 async fn refuse_first_gap_only_under_exact_hold_at_zero() {
     let fixture = Fixture::start().await;
     let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let source = fixture.attach_version(&source).await;
     let writer = fixture.lease.open_writer(&source).await.unwrap();
     let skip_start = async || {
         let mut append = writer.begin_append();
@@ -248,7 +249,7 @@ async fn hold_skippable_source(
     name: &str,
     since: u64,
 ) -> (WriteHandle, ReadHold) {
-    let source = fixture.create(CollectionSpec::source(name)).await;
+    let source = fixture.attach_version(&fixture.create(CollectionSpec::source(name)).await).await;
     let writer = fixture.lease.open_writer(&source).await.unwrap();
     writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
     let sinces = [(source, Timestamp(since))];

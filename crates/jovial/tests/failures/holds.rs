@@ -149,7 +149,9 @@ async fn repeat_last_downgrade_that_a_crash_undid() {
 async fn treat_each_boundary_of_since_and_upper_exactly() {
     let store = Store::start().await;
     let spec = CollectionSpec::source("t/source").with_retention(Duration::ZERO);
-    let sources = store.client.create_collections(&[spec]).await.unwrap();
+    let source = store.client.create_collections(&[spec]).await.unwrap().remove(0);
+    let version = store.client.describe_collection(&source).await.unwrap().history_version;
+    let sources = [source.with_history_version(Some(version))];
     let lease = open_lease(&store.client, "owner").await;
     let (since, upper) = (Timestamp(100), Timestamp(200));
     let _hold = hold_all(&lease, &sources, since, HoldMode::Exact).await.unwrap();

@@ -526,8 +526,9 @@ impl Import<'_> {
         Err(Error::new(ErrorKind::Compacted, message))
     }
 
-    /// Fails with `Compacted` if the first `row_count` rows of the file at `path` insert some, and the
-    /// table has none of those, as after a truncation. Other writers may have changed single ones.
+    /// Fails with `Compacted` if the first `row_count` rows of the file at `path` are insertions, and the
+    /// table has none of them, as after a truncation. Other writers may have changed single ones, and a file
+    /// with retractions may cancel its own.
     async fn check_skipped_rows(&self, path: &Path, row_count: u64) -> Result<()> {
         let (mut batches, mut remaining_count, mut has_insertions) =
             (read_batches(path), row_count as usize, false);
@@ -536,6 +537,9 @@ impl Import<'_> {
         {
             let skipped = Vec::from_iter(rows.iter().take(remaining_count));
             remaining_count -= skipped.len();
+            if skipped.iter().any(|row| row.diff < 0) {
+                return Ok(());
+            }
             for rows in skipped.chunks(MAX_CHECKED_ROWS) {
                 let inserted = rows.iter().filter(|row| row.diff > 0);
                 let inserted = BTreeSet::from_iter(inserted.map(|row| (row.key, row.value)));

@@ -40,7 +40,7 @@ SELECT coalesce(json_agg(definition ORDER BY name, oid), '[]') FROM (
           AND CASE leaf.relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
         ORDER BY attname
       ))) FILTER (WHERE c.relkind = 'p'), '[]') AS identities,
-      bool_or(EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indisprimary AND NOT indimmediate))
+      bool_or(EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND NOT indimmediate))
         AND c.relkind = 'p' AS has_deferrable_key,
       min(id::regclass::text) FILTER (WHERE leaf.relkind <> 'r' OR leaf.relpersistence <> 'p') AS unlogged_table
     FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = id OFFSET 0) leaf WHERE leaf.relkind <> 'p'

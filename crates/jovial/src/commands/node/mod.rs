@@ -138,7 +138,8 @@ async fn change_state(
 ) -> Result<()> {
     let nodes = client.get_cluster_status().await?.nodes;
     let entries = arguments.find_entries(&nodes)?;
-    if state != NodeState::Active && entries.iter().any(|entry| entry.state != state) {
+    // The catalog checks each change by itself, which would leave the earlier ones in effect.
+    if state != NodeState::Active && entries.iter().skip(1).any(|entry| entry.state != state) {
         let nodes = Vec::from_iter(nodes.into_iter().map(|node| node.entry));
         check_remaining_nodes(&nodes, &Vec::from_iter(entries.iter().map(|entry| entry.id)))?;
     }

@@ -96,12 +96,15 @@ impl Caller<'_> {
                 pages.map_ok(|page| page.rows.len()).err_into::<anyhow::Error>().boxed()
             }
             Interface::Http => {
-                // No value has a brace, so each row opens one, and so does the document.
+                // No value has a brace, so each one after the start of the array opens a row.
                 let body = self.post("read", serde_json::to_vec(&request)?).await?;
-                let mut skipped_count = 1;
+                let mut is_in_array = false;
                 let counts = body.into_data_stream().map_ok(move |bytes| {
-                    let count = bytes.iter().filter(|byte| **byte == b'{').count();
-                    count - std::mem::take(&mut skipped_count)
+                    let opens_row = |byte: &&u8| {
+                        is_in_array |= **byte == b'[';
+                        is_in_array && **byte == b'{'
+                    };
+                    bytes.iter().filter(opens_row).count()
                 });
                 counts.err_into().boxed()
             }

@@ -27,32 +27,16 @@ impl Plan<'_> {
     fn repair_replicas(&mut self, report: &GroupReport, expected_count: usize, zone_count: usize) {
         let group = report.group;
         let replicas = self.get_placement(group).replicas.clone();
-        let leaving = replicas.iter().copied().filter(|&node| self.is_leaving(node));
-        // First a destination that was lost before it became a voter, then an unhealthy voter.
-        let leaving = leaving
-            .min_by_key(|it| (report.voters.contains(it), report.healthy_voters.contains(it)));
+        let leaving = self.find_leaving_replica(report, &replicas);
         if report.voters != replicas && leaving.is_none_or(|node| report.voters.contains(&node)) {
             return self.replace_unable_destination(report, &replicas);
         }
         if replicas.len() > expected_count {
-            let preferred_leader = self.get_placement(group).preferred_leader;
-            let surplus = replicas.iter().copied().min_by_key(|&node| {
-                let zone_share = count_in_zone(&self.topology, &replicas, node);
-                (
-                    report.healthy_voters.contains(&node),
-                    std::cmp::Reverse(zone_share),
-                    node == preferred_leader,
-                )
-            });
-            let from = leaving.or(surplus);
-            let healthy = &report.healthy_voters;
-            // Without a healthy voter, the group could tolerate fewer failures than its size allows.
-            let required_count = match from.is_some_and(|node| healthy.contains(&node)) {
-                true => replicas.len(),
-                false => (replicas.len() - 1) / 2 + 1,
-            };
-            if healthy.len() >= required_count {
-                self.change_replica(group, from, None, "the cluster shrank");
+            // All in one plan: four voters in three zones do not survive the loss of each zone.
+            for _ in expected_count..replicas.len() {
+                if let Some(from) = self.choose_surplus_replica(report) {
+                    self.change_replica(group, Some(from), None, "the cluster shrank");
+                }
             }
         } else if let Some(from) = leaving {
             if let Some(to) = self.choose_destination(group, &replicas, Some(from)) {
@@ -62,16 +46,42 @@ impl Plan<'_> {
                 self.change_replica(group, Some(from), Some(to), reason);
             }
         } else if replicas.len() < expected_count {
+            let mut planned = replicas.clone();
             for _ in replicas.len()..expected_count {
-                if let Some(to) =
-                    self.choose_destination(group, &self.get_placement(group).replicas, None)
-                {
+                planned.extend(self.choose_destination(group, &planned, None));
+            }
+            if planned.len() == expected_count || replicas.len() < 3 {
+                for &to in &planned[replicas.len()..] {
                     self.change_replica(group, None, Some(to), "the cluster grew");
                 }
             }
         } else if zone_count > 1 && self.is_settled(group) {
             self.repair_zones(group, &replicas);
         }
+    }
+
+    /// Prefers a destination that was lost before it became a voter, and then an unhealthy voter.
+    fn find_leaving_replica(&self, report: &GroupReport, replicas: &[NodeId]) -> Option<NodeId> {
+        let leaving = replicas.iter().copied().filter(|&node| self.is_leaving(node));
+        leaving.min_by_key(|it| (report.voters.contains(it), report.healthy_voters.contains(it)))
+    }
+
+    /// Returns the replica that a group with too many can lose next, if that is safe now.
+    fn choose_surplus_replica(&self, report: &GroupReport) -> Option<NodeId> {
+        let GroupPlacement { replicas, preferred_leader, .. } = self.get_placement(report.group);
+        let is_healthy = |node: &NodeId| report.healthy_voters.contains(node);
+        let surplus = replicas.iter().copied().min_by_key(|&node| {
+            let zone_share = count_in_zone(&self.topology, replicas, node);
+            (is_healthy(&node), std::cmp::Reverse(zone_share), node == *preferred_leader)
+        });
+        let from = self.find_leaving_replica(report, replicas).or(surplus)?;
+        // Without a healthy voter, the group could tolerate fewer failures than its size allows.
+        let required_count = match (is_healthy(&from), report.voters.contains(&from)) {
+            (true, _) => replicas.len(),
+            (false, true) => (replicas.len() - 1) / 2 + 1,
+            (false, false) => 0,
+        };
+        (replicas.iter().filter(|node| is_healthy(node)).count() >= required_count).then_some(from)
     }
 
     /// Replaces a destination that is unfit or too small, if another node is not.

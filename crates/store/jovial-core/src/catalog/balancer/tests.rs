@@ -206,19 +206,24 @@ impl Cluster {
     fn run_for(&mut self, seconds: u64) -> usize {
         let (end, mut change_count) = (self.now + Duration::from_secs(seconds), 0);
         while self.now < end {
-            self.now += REPORT_INTERVAL;
-            self.report_health();
-            let view = &self.catalog.state.view;
-            let topology = self.balancer.plan_topology(self.now, view, &self.health);
-            let started_moves = self.balancer.plan_moves(self.now, view, &self.health);
-            change_count +=
-                topology.as_ref().map_or(0, |(_, messages)| messages.len()) + started_moves.len();
-            let finished_moves =
-                view.iter_moving().map(|entry| (entry.id, entry.move_count)).collect();
-            let maintenance =
-                Maintenance { topology, started_moves, finished_moves, ..Default::default() };
-            self.catalog.apply(Action::Maintain(maintenance)).unwrap();
+            change_count += self.run_round();
         }
+        change_count
+    }
+
+    /// Runs one interval of reports, and returns the number of changes to placement.
+    fn run_round(&mut self) -> usize {
+        self.now += REPORT_INTERVAL;
+        self.report_health();
+        let view = &self.catalog.state.view;
+        let topology = self.balancer.plan_topology(self.now, view, &self.health);
+        let started_moves = self.balancer.plan_moves(self.now, view, &self.health);
+        let change_count =
+            topology.as_ref().map_or(0, |(_, messages)| messages.len()) + started_moves.len();
+        let finished_moves = view.iter_moving().map(|entry| (entry.id, entry.move_count)).collect();
+        let maintenance =
+            Maintenance { topology, started_moves, finished_moves, ..Default::default() };
+        self.catalog.apply(Action::Maintain(maintenance)).unwrap();
         change_count
     }
 
@@ -296,6 +301,56 @@ fn grow_lose_a_node_and_shrink() {
     cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(3) }).unwrap();
     cluster.run_for(60);
     assert_eq!(cluster.topology().nodes.len(), 4);
+    cluster.assert_replicated(3);
+}
+
+#[test]
+fn give_the_authority_no_target_of_four_voters() {
+    let mut cluster = Cluster::new(&["a", "b", "c", "a", "b"]);
+    cluster.run_for(10);
+    let list_counts = |cluster: &mut Cluster| {
+        let mut counts = BTreeSet::new();
+        for _ in 0..60 {
+            cluster.run_round();
+            counts.insert(cluster.topology().get_group(GroupId::AUTHORITY).unwrap().replicas.len());
+        }
+        counts
+    };
+    cluster
+        .catalog
+        .mutate(CatalogMutation::DrainNode { node: NodeId(4), is_draining: true })
+        .unwrap();
+    assert!(!list_counts(&mut cluster).contains(&4));
+    cluster.assert_replicated(3);
+
+    // The fifth active node is not usable at first.
+    cluster.stopped.insert(NodeId(4));
+    cluster.run_for(10);
+    cluster
+        .catalog
+        .mutate(CatalogMutation::DrainNode { node: NodeId(4), is_draining: false })
+        .unwrap();
+    assert_eq!(list_counts(&mut cluster), [3].into());
+    cluster.stopped.clear();
+    assert!(!list_counts(&mut cluster).contains(&4));
+    cluster.run_for(120);
+    cluster.assert_replicated(5);
+}
+
+#[test]
+fn remove_a_zone_that_was_lost_while_the_authority_grew() {
+    let mut cluster = Cluster::new(&["a", "b", "c", "b"]);
+    cluster.run_for(10);
+    cluster.add_node("a");
+    cluster.stalled.insert(NodeId(5));
+    cluster.run_for(10);
+    assert_eq!(cluster.topology().get_group(GroupId::AUTHORITY).unwrap().replicas.len(), 5);
+    for node in [1, 5].map(NodeId) {
+        cluster.stopped.insert(node);
+        cluster.catalog.mutate(CatalogMutation::RemoveNode { node }).unwrap();
+    }
+    cluster.run_for(180);
+    assert_eq!(cluster.topology().nodes.len(), 3);
     cluster.assert_replicated(3);
 }
 
