@@ -49,8 +49,7 @@ impl Keepalive {
         self.output_age = if frame_count == self.frame_count { self.output_age + 1 } else { 0 };
         self.frame_count = frame_count;
         let should_send = self.count_at_message.take() == Some(frame_count)
-            || self.output_age >= IDLE_INTERVAL_COUNT
-            || IDLE_INTERVAL_COUNT == 1;
+            || self.output_age >= IDLE_INTERVAL_COUNT;
         if should_send {
             (self.output_age, self.frame_count) = (0, frame_count.wrapping_add(1));
             self.answered_count = self.answered_count.wrapping_add(1);

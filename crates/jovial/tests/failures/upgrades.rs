@@ -193,6 +193,10 @@ async fn roll_forward_and_back_and_finalize() {
         upgrade.replace_node(index, EXECUTABLE, Signal::SIGTERM).await;
         upgrade.move_collection();
         upgrade.check_operator_commands();
+        if is_new_version {
+            let error = upgrade.store.client.list_dropped_entries().await.unwrap_err();
+            assert!(error.message.contains("jovial upgrade finalize"), "{error}");
+        }
     }
     if is_new_version {
         upgrade.expect_refusal(&format!("pid {} ", upgrade.store.cluster.services[0].pid()));
@@ -226,6 +230,7 @@ async fn roll_forward_and_back_and_finalize() {
     assert_eq!(upgrade.get_status()["cluster_version"], initial_version);
     upgrade.check_stored_versions();
     upgrade.store.cluster.run(&["upgrade", "finalize"]);
+    upgrade.store.client.list_dropped_entries().await.unwrap();
 
     let status = upgrade.get_status();
     assert_eq!(status["cluster_version"], ClusterVersion::LATEST.0);

@@ -122,6 +122,21 @@ mod tests {
     }
 
     #[test]
+    fn pending_membership_needs_its_own_quorum_of_either_kind() {
+        let voters = [1, 2, 3, 4].map(NodeId);
+        let membership = crate::replica::membership::Membership::from_voters(&voters[..3]);
+        let quorum =
+            Quorum { voters: &voters, pending: &[PendingMembership { index: 2, membership }] };
+        let is_reached = |supporters: &[(u32, Trust)]| {
+            quorum.is_reached(supporters.iter().map(|(node, trust)| (NodeId(*node), *trust)))
+        };
+        assert!(is_reached(&[(1, Trusted), (2, Trusted), (4, Stale)]));
+        assert!(is_reached(&[(1, Unverified), (2, Unverified), (3, Unverified)]));
+        assert!(!is_reached(&[(1, Trusted), (2, Unverified), (4, Trusted)]));
+        assert!(!is_reached(&[(1, Trusted), (2, Trusted)]));
+    }
+
+    #[test]
     fn sole_voter_is_believed_unless_stale() {
         assert!(is_quorum(1, &[Unverified]));
         assert!(!is_quorum(1, &[Stale]));

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use jovial_proto::WIRE_FORMAT;
 use jovial_types::ClusterVersion;
-use jovial_types::schema::FormatHistory;
 use serde::{Deserialize, Serialize};
 
 use super::TRANSFER_TIMEOUT;
@@ -33,14 +33,13 @@ impl Chunk {
     /// Returns all of `message`, which is for `plane`. It has the latest version if `cluster_version`
     /// lacks a part of it, and then only a node of that version can receive it.
     pub fn encode(
-        format: &FormatHistory,
         message_id: u64,
         plane: PlaneKind,
         message: &PeerMessage,
         cluster_version: ClusterVersion,
     ) -> Self {
         let encode = |version: ClusterVersion| {
-            let frame = format.encode((FRAME_ROOT, version.0), &[], &Some((plane, message)));
+            let frame = WIRE_FORMAT.encode((FRAME_ROOT, version.0), &[], &Some((plane, message)));
             Some((version, Bytes::from(frame.ok()?).slice(1..)))
         };
         let (version, bytes) = encode(cluster_version.min(ClusterVersion::LATEST))
@@ -76,12 +75,7 @@ pub struct Reassembly(BTreeMap<u64, PartialMessage>);
 
 impl Reassembly {
     /// Returns the message that `chunk` completes, and the plane that it is for.
-    pub fn add_chunk(
-        &mut self,
-        format: &FormatHistory,
-        now: Duration,
-        chunk: Chunk,
-    ) -> Option<(PlaneKind, PeerMessage)> {
+    pub fn add_chunk(&mut self, now: Duration, chunk: Chunk) -> Option<(PlaneKind, PeerMessage)> {
         let Chunk { message_id, message_bytes, offset, bytes, version } = chunk;
         let partial = self.0.entry(message_id).or_default();
         partial.extended_at = now;
@@ -92,7 +86,7 @@ impl Reassembly {
         }
         let mut parts = vec![Bytes::from_static(&[SOME_TAG])];
         parts.extend(self.0.remove(&message_id)?.chunks.into_values());
-        format.decode((FRAME_ROOT, version.0), &parts.concat()).unwrap_or_else(|| {
+        WIRE_FORMAT.decode((FRAME_ROOT, version.0), &parts.concat()).unwrap_or_else(|| {
             tracing::warn!(message_bytes, %version, "ignored malformed chunks");
             None
         })
@@ -106,9 +100,9 @@ impl Reassembly {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, LazyLock};
+    use std::sync::Arc;
 
-    use jovial_proto::control::{Bootstrap, NodeAddress, Setting, Topology};
+    use jovial_proto::control::{Bootstrap, NodeAddress, Topology};
     use jovial_types::NodeId;
 
     use super::*;
@@ -118,14 +112,6 @@ mod tests {
     use crate::routing::{Routes, RoutingMessage};
     use crate::{Monotonic, Output};
 
-    /// Its previous version lacks the settings, whatever the real versions differ in.
-    static FORMAT: LazyLock<FormatHistory> = LazyLock::new(|| {
-        let latest = include_str!("../../../../common/jovial-proto/schemas/7.toml");
-        let previous = latest.replace("settings = { sequence = [\"string\", \"string\"] }\n", "");
-        let files =
-            vec![(ClusterVersion::OLDEST.0, &*previous.leak()), (ClusterVersion::LATEST.0, latest)];
-        FormatHistory::new(files.leak(), &[])
-    });
     const PREVIOUS_ROOT: (&str, u32) = (FRAME_ROOT, ClusterVersion::OLDEST.0);
     const PLANE: PlaneKind = PlaneKind::Control;
 
@@ -148,23 +134,21 @@ mod tests {
     }
 
     fn encode_previous_frame(message: &PeerMessage) -> Option<Vec<u8>> {
-        FORMAT.encode(PREVIOUS_ROOT, &[], &Some((PLANE, message))).ok()
+        WIRE_FORMAT.encode(PREVIOUS_ROOT, &[], &Some((PLANE, message))).ok()
     }
 
-    /// Returns `chunk` after a connection of the previous version.
-    fn pass_previous_connection(chunk: Chunk) -> Chunk {
-        let frame =
-            encode_previous_frame(&PeerMessage::Routing(RoutingMessage::Chunk(chunk))).unwrap();
-        match FORMAT.decode::<Option<(PlaneKind, PeerMessage)>>(PREVIOUS_ROOT, &frame) {
-            Some(Some((_, PeerMessage::Routing(RoutingMessage::Chunk(chunk))))) => chunk,
+    /// Returns `chunk` after a connection of the previous version, if that can carry it.
+    fn pass_previous_connection(chunk: Chunk) -> Option<Chunk> {
+        let frame = encode_previous_frame(&PeerMessage::Routing(RoutingMessage::Chunk(chunk)))?;
+        match WIRE_FORMAT.decode::<Option<(PlaneKind, PeerMessage)>>(PREVIOUS_ROOT, &frame) {
+            Some(Some((_, PeerMessage::Routing(RoutingMessage::Chunk(chunk))))) => Some(chunk),
             other => panic!("not a chunk: {other:?}"),
         }
     }
 
     fn check_reassembly(chunks: [Chunk; 2], expected: &PeerMessage) {
         let mut reassembly = Reassembly::default();
-        let [first, last] =
-            chunks.map(|chunk| reassembly.add_chunk(&FORMAT, Duration::ZERO, chunk));
+        let [first, last] = chunks.map(|chunk| reassembly.add_chunk(Duration::ZERO, chunk));
         assert!(first.is_none());
         let expected = postcard::to_stdvec(&Some((PLANE, expected))).unwrap();
         assert!(postcard::to_stdvec(&last).unwrap() == expected);
@@ -173,20 +157,26 @@ mod tests {
     #[test]
     fn exchange_chunks_with_the_previous_version() {
         let message = build_message(build_topology());
-        let mut rest = Chunk::encode(&FORMAT, 1, PLANE, &message, ClusterVersion::OLDEST);
+        let mut rest = Chunk::encode(1, PLANE, &message, ClusterVersion::OLDEST);
         assert!(rest.bytes == encode_previous_frame(&message).unwrap()[1..]);
         assert!(rest.bytes != postcard::to_stdvec(&(PLANE, &message)).unwrap());
         let chunks = [rest.split_front(100), rest];
-        check_reassembly(chunks.map(pass_previous_connection), &message);
+        check_reassembly(chunks.map(|it| pass_previous_connection(it).unwrap()), &message);
     }
 
     #[test]
     fn encode_a_message_of_the_latest_version_in_that_version() {
-        let mut topology = build_topology();
-        topology.settings.set_value(Setting::Balancer.key(), Some("off"));
-        let message = build_message(topology);
-        let mut rest = Chunk::encode(&FORMAT, 1, PLANE, &message, ClusterVersion::OLDEST);
+        let mut message = build_message(build_topology());
+        let PeerMessage::Control(ControlMessage::CatalogUpdate { deltas, .. }) = &mut message
+        else {
+            unreachable!()
+        };
+        Arc::get_mut(&mut deltas[0]).unwrap().scoped_sinces = Some(Arc::default());
+        let mut rest = Chunk::encode(1, PLANE, &message, ClusterVersion::OLDEST);
         assert_eq!(rest.version, ClusterVersion::LATEST);
+        let version = ClusterVersion(ClusterVersion::LATEST.0 + 1);
+        let unsupported = Chunk { version, ..rest.clone() };
+        assert!(Reassembly::default().add_chunk(Duration::ZERO, unsupported).is_none());
         check_reassembly([rest.split_front(100), rest], &message);
     }
 

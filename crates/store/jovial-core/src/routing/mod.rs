@@ -253,11 +253,7 @@ impl Routes {
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
             RoutingMessage::Chunk(chunk) => {
                 self.congestion.chunk_senders.push(from);
-                let (plane, message) = self.get_link(from).0.reassembly.add_chunk(
-                    &jovial_proto::WIRE_FORMAT,
-                    now,
-                    chunk,
-                )?;
+                let (plane, message) = self.get_link(from).0.reassembly.add_chunk(now, chunk)?;
                 if plane == self.plane {
                     return self.handle_input(Input::Peer { from, message });
                 }

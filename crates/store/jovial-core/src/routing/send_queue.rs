@@ -36,13 +36,7 @@ impl Divisible for Queued {
     fn split_chunk(&mut self, max_bytes: usize) -> Self {
         match &mut self.payload {
             Payload::Whole { plane, message, message_id, .. } => {
-                let chunk = Chunk::encode(
-                    &jovial_proto::WIRE_FORMAT,
-                    *message_id,
-                    *plane,
-                    message,
-                    self.cluster_version,
-                );
+                let chunk = Chunk::encode(*message_id, *plane, message, self.cluster_version);
                 self.payload = Payload::Part(chunk);
                 self.split_chunk(max_bytes)
             }

@@ -106,6 +106,21 @@ fn elect_after_only_the_old_voters_have_applied_their_replacement() {
 }
 
 #[test]
+fn force_an_old_or_a_new_voter_whose_replacement_is_pending() {
+    for survivor in [2, 4] {
+        let mut cluster = start_change(&[1, 3, 4]);
+        cluster.propose("first");
+        cluster.run_filtered(1, |_, to, _| to == survivor);
+        cluster.run_filtered(5000, |_, _, _| false);
+        assert!(cluster.get_node(survivor).host.force_sole_voter(GROUP));
+        cluster.run_for(15_000);
+        cluster.propose("second");
+        cluster.run_for(100);
+        [1, 3, 4].iter().for_each(|id| assert_eq!(cluster.nodes[id].commands, ["first", "second"]));
+    }
+}
+
+#[test]
 fn wait_for_operator_if_two_wiped_voters_take_group_for_new() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     // The survivor's term must exceed that of a first pre-vote.
