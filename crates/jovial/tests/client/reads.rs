@@ -233,7 +233,11 @@ async fn refuse_impossible_bounds() {
     let writer = lease.open_writer(closed).await.unwrap();
     writer.compare_and_append(writer.upper(), Timestamp::MAX, Vec::new()).await.unwrap();
     let start = ListenStart::resume_at(Timestamp::MAX);
-    lease.listen(&[ReadTarget::all(&fixture.attach_version(closed).await)], start).await.unwrap();
+    let version = client.describe_collection(closed).await.unwrap().history_version;
+    lease
+        .listen(&[ReadTarget::all(&closed.with_history_version(Some(version)))], start)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

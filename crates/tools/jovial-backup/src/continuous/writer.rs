@@ -194,6 +194,10 @@ impl<'a> Writer<'a> {
                 }
             }
             if let Err(error) = self.release_history(capture, position, &bases).await {
+                // Segments need no lease, so only this reveals that a base cannot get its holds.
+                if self.lease.state() == LeaseState::Fenced {
+                    return Err(StoreError(error).into());
+                }
                 tracing::warn!(%error, "leaving the history to the next segment");
             }
             let pause = tokio::time::sleep_until(next_at);
@@ -322,7 +326,12 @@ impl<'a> Writer<'a> {
         }
         let is_idle = matches!(self.base_status.get(), BaseStatus::Idle);
         if is_idle && position.is_base_due(self.run.options) {
-            let held = capture.hold_state(&position.state).await?;
+            let held = match capture.hold_state(&position.state).await {
+                Ok(held) => held,
+                Err(error) => {
+                    return capture.confirm_segment(&position.state, false).await.and(Err(error));
+                }
+            };
             self.base_status.set(BaseStatus::Writing);
             bases.send(held).await.expect("the receiver outlives the sender");
             position.start_base();
