@@ -105,6 +105,48 @@ fn follow_commands_that_log_no_rows() {
 
 #[test]
 #[ignore = "needs Debian's postgresql package"]
+fn keep_rows_of_partition_whose_key_index_is_deferrable() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE parts (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+        CREATE TABLE part (id int NOT NULL UNIQUE DEFERRABLE, note text);
+        ALTER TABLE part REPLICA IDENTITY FULL;
+        ALTER TABLE parts ATTACH PARTITION part DEFAULT;
+        INSERT INTO parts SELECT g, g FROM generate_series(1, 5) g;
+        CREATE PUBLICATION everything FOR TABLE parts WITH (publish_via_partition_root)",
+    );
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["parts"]);
+    postgres.run_sql("UPDATE parts SET id = id + 1");
+    postgres.wait_until_replicated(&cluster, &["parts"]);
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn follow_partition_whose_identity_is_briefly_a_generated_column() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE parts (id int PRIMARY KEY, code int NOT NULL,
+            doubled int NOT NULL GENERATED ALWAYS AS (code * 2) STORED) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF parts (CONSTRAINT by_doubled UNIQUE (doubled)) DEFAULT;
+        INSERT INTO parts VALUES (1, 1), (2, 2);
+        CREATE PUBLICATION everything FOR TABLE parts WITH (publish_via_partition_root)",
+    );
+    let _replicator = postgres.start_replicator(&cluster);
+    let wait_for_rows = || {
+        let expected = postgres.count_rows("(SELECT id, code FROM parts)");
+        wait_until("equal rows", || count_store_rows(&cluster, "parts").as_ref() == Some(&expected))
+    };
+    wait_for_rows();
+    postgres.run_sql(
+        "ALTER TABLE part REPLICA IDENTITY USING INDEX by_doubled; UPDATE parts SET id = 5 WHERE id = 1;
+        ALTER TABLE part REPLICA IDENTITY DEFAULT",
+    );
+    wait_for_rows();
+}
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
 fn follow_partition_whose_replica_identity_differs_from_key_of_root() {
     let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
     postgres.run_sql(

@@ -8,6 +8,7 @@ use crate::schema::{Definition, Schema};
 
 /// A table's replica identity, if it is the whole row.
 const FULL_IDENTITY: u8 = b'f';
+const INDEX_IDENTITY: u8 = b'i';
 /// The memory of a change by key, beyond its row.
 const KEYED_OVERHEAD_BYTES: usize = 400;
 /// Changes by key are not staged. A transaction with more of them is replaced by a snapshot, which is.
@@ -49,8 +50,7 @@ impl TransactionBuilder {
                 columns,
             } => {
                 let name = format!("{namespace}.{relation_name}");
-                let is_full = replica_identity == FULL_IDENTITY;
-                return check_relation(schema, relation_id, &name, is_full, &columns);
+                return check_relation(schema, relation_id, &name, replica_identity, &columns);
             }
             _ => return Ok(()),
         };
@@ -109,9 +109,10 @@ fn check_relation(
     schema: &Schema,
     oid: u32,
     name: &str,
-    is_full: bool,
+    replica_identity: u8,
     columns: &[ColumnInfo],
 ) -> anyhow::Result<()> {
+    let is_full = replica_identity == FULL_IDENTITY;
     if let Some((definition, _)) = schema.tables.get(&oid) {
         // With a full identity, every column is marked as a key.
         let actual = columns.iter().map(|it| (&*it.name, it.type_id, it.is_key()));
@@ -130,9 +131,11 @@ fn check_relation(
     let root = &schema.tables[root_id.with_context(|| format!("{name} is a new table"))?].0;
     let identity =
         Vec::from_iter(columns.iter().filter(|it| it.is_key()).map(|it| it.name.to_string()));
+    // The message omits generated columns, so an index of only those looks like no identity.
+    let has_hidden_identity = replica_identity == INDEX_IDENTITY && identity.is_empty();
     anyhow::ensure!(
         is_full
-            || (root.needs_upserts() && root.is_key_logged(&identity))
+            || (root.needs_upserts() && root.is_key_logged(&identity) && !has_hidden_identity)
             || !root.identifies_old_rows(),
         "the replica identity of partition {name} has changed"
     );

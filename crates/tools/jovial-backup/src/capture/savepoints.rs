@@ -28,7 +28,10 @@ pub(super) struct Savepoints {
     since: Option<Timestamp>,
     /// A timestamp from after every partition had the scoped savepoint.
     logged_after: Option<Timestamp>,
+    /// When its time to live last started.
     refreshed_at: Instant,
+    /// When it last moved to a durable state, which a renewal does not do.
+    advanced_at: Instant,
     /// They stand in for it until the cluster has version 7.
     ranges: RangeSavepoints,
     /// The names of those that it replaces.
@@ -69,6 +72,7 @@ impl Savepoints {
             max_hold,
             logged_after: None,
             refreshed_at: Instant::now(),
+            advanced_at: Instant::now(),
         };
         savepoints.create_if_missing(state).await?;
         Ok((savepoints, is_held))
@@ -139,7 +143,8 @@ impl Savepoints {
 
     /// Moves it to the durable `state`, if that is due or `is_forced`.
     pub async fn refresh(&mut self, state: &State, is_forced: bool) -> Result<()> {
-        if is_forced || self.refreshed_at.elapsed() >= self.get_advance_interval() {
+        if is_forced || self.advanced_at.elapsed() >= self.get_advance_interval() {
+            self.advanced_at = Instant::now();
             self.advance(state.upper.previous()).await?;
         }
         self.create_if_missing(state).await?;

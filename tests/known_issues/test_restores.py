@@ -1,0 +1,146 @@
+"""Backups must release their history, and a repeat after a restore must apply once or be refused."""
+
+import json
+import shutil
+import signal
+import time
+
+import pytest
+
+from cluster import build_write, format_line, poll_until, wait_until
+
+ORDERS, LEDGER = "acme/orders", "billing/ledger"
+
+
+def replace_cluster(cluster, initial_backup, restored_backup):
+    """Stops every process, and restores a backup into a new cluster of one node."""
+    for name in list(cluster.processes):
+        cluster.stop_process(name)
+    shutil.rmtree(cluster.directory / "node0")
+    cluster.start_node(0)
+    cluster.run_step("init", "--from-backup", initial_backup, "--trust-clocks")
+    cluster.wait_until_healthy()
+    cluster.run_step("restore", restored_backup)
+
+
+def take_backup(cluster, name):
+    cluster.run_command("backup", cluster.directory / name).require_success()
+    return cluster.directory / name
+
+
+def count_rows(cluster, table):
+    return {row["key"]: row["count"] for row in cluster.run_step("read", table).body["rows"]}
+
+
+def build_keyed_commit(key, *tables):
+    return {"idempotency_key": f"acme/{key}", "writes": [build_write(it, key) for it in tables]}
+
+
+def start_continuous_backup(cluster, *options):
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS, "--retention", "0s")
+    location = cluster.directory / "backup"
+    process = cluster.start_process(
+        "backup", "--json", "backup", location, "--continuous", *options
+    )
+    wait_until("an upper", lambda: '"upper"' in cluster.read_log("backup"))
+    cluster.repeat_in_background(lambda: cluster.upsert_rows(ORDERS), 0.1)
+    return process
+
+
+def is_compacted_soon(cluster):
+    timestamp = cluster.upsert_rows(ORDERS)
+    return poll_until(
+        lambda: cluster.run_step("collection", "show", ORDERS).body["since"] > timestamp, 90
+    )
+
+
+def test_release_history_after_pause_of_backup(cluster, is_control):
+    process = start_continuous_backup(cluster, "--retention", "5s", "--max-hold", "1m")
+    if not is_control:
+        process.send_signal(signal.SIGSTOP)
+        # The pause outlasts the backup's lease, and a base is due after it.
+        time.sleep(14)
+        process.send_signal(signal.SIGCONT)
+    time.sleep(8)
+    assert is_compacted_soon(cluster)
+    wait_until(
+        "a new base", lambda: min((cluster.directory / "backup/bases").iterdir()).name.strip("0")
+    )
+
+
+def test_release_history_with_short_max_hold(cluster, is_control):
+    start_continuous_backup(cluster, "--max-hold", "10m" if is_control else "10s")
+    assert is_compacted_soon(cluster)
+
+
+@pytest.mark.known_issue("the restore of a table adds none of the saved keys that wrote it")
+def test_apply_saved_key_once_after_restore_of_its_table(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS)
+    nightly = take_backup(cluster, "nightly")
+    cluster.call_step("commit", **build_keyed_commit("first", ORDERS))
+    newer = take_backup(cluster, "newer")
+    replace_cluster(cluster, newer, newer if is_control else nightly)
+    if not is_control:
+        cluster.run_step("collection", "drop", ORDERS)
+        cluster.run_step("restore", newer, "--collection", ORDERS)
+    cluster.start_session()
+    cluster.call_session("commit", **build_keyed_commit("first", ORDERS)).require_success(
+        "compacted"
+    )
+    assert count_rows(cluster, ORDERS) == {"first": 1}
+
+
+@pytest.mark.known_issue("a restore keeps only the table of keys that its backup was taken from")
+def test_keep_later_keys_in_restore_of_tenant_into_restored_cluster(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    cluster.call_step("commit", **build_keyed_commit("early", ORDERS, LEDGER))
+    backup = take_backup(cluster, "backup")
+    if not is_control:
+        replace_cluster(cluster, backup, backup)
+        cluster.start_session()
+    cluster.call_step("commit", **build_keyed_commit("late", ORDERS, LEDGER))
+    cluster.run_step("collection", "drop", ORDERS)
+    restore = cluster.run_command("restore", backup, "--tenant", "acme")
+    assert restore.require_success("already_exists").is_ok
+
+
+@pytest.mark.known_issue("a restored cluster does not know which names its origin had used")
+def test_refuse_restored_stream_on_recreated_table(cluster, is_control):
+    def commit_lines(line_count):
+        lines = "".join(format_line([build_write(ORDERS, f"k{it}")]) for it in range(line_count))
+        return cluster.run_command("commit", "--stream", "acme/loader", stdin_text=lines)
+
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS)
+    commit_lines(2).require_success()
+    cluster.run_step("collection", "drop", ORDERS)
+    if not is_control:
+        backup = take_backup(cluster, "backup")
+        replace_cluster(cluster, backup, backup)
+    cluster.run_step("collection", "create", ORDERS)
+    repeat = commit_lines(3).require_success("fenced")
+    assert not repeat.is_ok or len(count_rows(cluster, ORDERS)) == 3
+
+
+@pytest.mark.known_issue("the combined history version of several tables changes at a rename")
+def test_resume_listen_of_two_tables_after_rename(cluster, is_control):
+    def read_progress(name, **fields):
+        targets = [{"collection": it} for it in [name, *([] if is_control else ["acme/items"])]]
+        connection = cluster.connect_session()
+        cluster.cleanup_stack.callback(connection.close)
+        connection.request("POST", "/v1/listen", json.dumps({"targets": targets, **fields}))
+        messages = map(json.loads, connection.getresponse())
+        return next(it for it in messages if "upper" in it or "error" in it)
+
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, "acme/items", "--retention", "10m")
+    first = read_progress(ORDERS)
+    cluster.run_step("collection", "rename", ORDERS, "acme/sales")
+    position = {"from_timestamp": first["upper"], "history_version": first["history_version"]}
+    assert "upper" in read_progress("acme/sales", **position)
