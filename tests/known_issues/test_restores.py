@@ -1,4 +1,4 @@
-"""Backups must release their history, and a repeat after a restore must apply once or be refused."""
+"""Backups must release their history, and a repeat after a restore must apply at most once."""
 
 import json
 import shutil
