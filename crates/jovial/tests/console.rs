@@ -412,9 +412,19 @@ fn render_page(cluster: &TestCluster, url: &str, duration_ms: u32) -> String {
     browser.args(["--disable-quic", "--disable-component-update", "--disable-sync"]);
     browser.args(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
     browser.arg(format!("--user-data-dir={}", cluster.directory().join("browser").display()));
-    browser.args([&format!("--virtual-time-budget={duration_ms}"), "--dump-dom", url]);
+    let (url, budget_ms) = match url.split_once(".html") {
+        Some((path, rest)) => {
+            (format!("{path}.html?{duration_ms}{rest}"), START_DELAY_MS + duration_ms + 1000)
+        }
+        None => (url.to_owned(), duration_ms),
+    };
+    browser.args([&format!("--virtual-time-budget={budget_ms}"), "--dump-dom", &url]);
     String::from_utf8(browser.output().unwrap().stdout).unwrap()
 }
+
+/// Real time passes until a page has loaded, and virtual time only afterwards. So a written page starts
+/// after this delay, and ends its timers by itself after the duration in its query.
+const START_DELAY_MS: u32 = 60_000;
 
 /// Writes the console's page with `prelude` before its script, and returns its URL. Virtual time stops
 /// during a real request, so `prelude` must replace `fetch`.
@@ -422,7 +432,11 @@ async fn write_page(cluster: &TestCluster, address: &str, prelude: &str) -> Stri
     let script = wait_for_body(address, "/console.js", "fetch").await;
     let document = wait_for_body(address, "/", "console.js").await;
     let path = cluster.directory().join("console.html");
-    let inline_script = format!(">{prelude}\n{script}");
+    let inline_script = format!(
+        ">await new Promise((resolve) => setTimeout(resolve, {START_DELAY_MS}));
+        setTimeout(() => {{ for (let id = setTimeout(() => {{}}); id > 0; id--) clearTimeout(id); }}, Number(location.search.slice(1)));
+        {prelude}\n{script}"
+    );
     std::fs::write(&path, document.replace(r#"src="console.js">"#, &inline_script)).unwrap();
     format!("file://{}", path.display())
 }

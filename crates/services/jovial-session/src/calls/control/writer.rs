@@ -40,8 +40,9 @@ impl Session {
         let source = self.resolve_current_collections(caller, &[&request.source]).await?.remove(0);
         let catalog_entry = self.client.get_catalog_entries(&[source.id()]).await?.remove(0);
         if catalog_entry.is_some_and(|it| it.cluster.is_some()) {
-            let message = format!("source {source} is a view, which only its workers may write");
-            return Err(Error::new(ErrorKind::Denied, message));
+            return Err(
+                caller.deny(&format!("{source}, which is a view that only its workers may write"))
+            );
         }
         let writer = match request.expected_generation {
             Some(generation) => entry.lease.open_writer_if(&source, generation).await,
