@@ -3,8 +3,10 @@
 - **Found by:** the simulator, with `slow-network` and moves
 - **Symptom:** In 30 seeds, two staged commits took 4.7 and 5.03 s, and all others under 2.8 s. Nothing is lost or answered wrongly.
 - **Cause:** Their first chunks were refused with `Moved` for 4.6 s, by leaders that answered promptly. While a move waits for the stages of its
-  collection, it refuses new ones for up to `MAX_REFUSAL_TIME`, 5 s. The client's backoff and any slow node add to that.
-- **Why it is open:** That refusal keeps overlapping stages from [starving the move](../moves.md). A shorter one changes the results of log
-  entries, and was not tried.
+  collection, it refused new ones for up to 5 s. The client's backoff and any slow node add to that.
+  Seed 2 of `slow-link` showed the same, with a wait of 5.12 s.
+- **Partial fix:** From cluster version 7 the refusal lasts `MAX_DRAIN_TIME`, 4 s. It cannot go, since it keeps overlapping stages from
+  [starving the move](../moves.md).
+- **Why it is open:** The freeze, of up to 5 s, can directly follow the refusal.
 - **Test:** `keep_promises_of_moves_on_slow_networks` therefore allows 10 s, for the move and the fault. Its seed 5 was the one over 5 s.
   `accept_a_new_stage_within_five_seconds_during_a_move` is expected to fail: the freeze directly follows the refusal.

@@ -29,9 +29,12 @@ use crate::storage::StorageCommand;
 
 /// A move does not wait for a stage that has been idle for longer. Its commit then fails.
 const MAX_STAGE_IDLE_TIME: Duration = Duration::from_secs(10);
-/// The longest that a move keeps back requests, first new staged writes and then all. It is half of
-/// a client's default timeout, so that they are delayed and do not fail.
+/// The longest that a frozen collection refuses requests. It is half of a client's default timeout,
+/// so that they are delayed and do not fail.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(5);
+/// The longest that a move refuses new stages. A refused commit then has a second for its backoff
+/// and its own round trips before it has waited for [`MAX_REFUSAL_TIME`].
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(4);
 /// How long a move waits for staged writes to end.
 const MAX_STAGE_WAIT: Duration = Duration::from_secs(30);
 /// When rounds of at most this many pages stop shrinking, the freeze throttles the writers.
@@ -193,7 +196,8 @@ impl Partition {
     /// Returns whether new stages on `collection` are refused, so that the active ones can end.
     pub(super) fn is_draining_stages(&self, collection: CollectionId) -> bool {
         let handover = self.handovers.get(&collection);
-        handover.is_some_and(|it| self.closed.duration_since(it.started_at) < MAX_REFUSAL_TIME)
+        let limit = if self.rules >= Rules::Version6 { MAX_DRAIN_TIME } else { MAX_REFUSAL_TIME };
+        handover.is_some_and(|it| self.closed.duration_since(it.started_at) < limit)
     }
 
     pub(super) fn freeze_collection(

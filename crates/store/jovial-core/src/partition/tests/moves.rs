@@ -185,6 +185,18 @@ fn freeze_when_the_active_stages_have_ended() {
     assert!(origin.partition.is_freeze_due(TABLE, Timestamp(140)));
 }
 
+#[test]
+fn accept_new_stages_after_draining_for_four_seconds() {
+    let mut origin = Fixture::new();
+    origin.stage_chunk(100, 1);
+    origin.place(TABLE, false, EXPORT);
+    origin.apply(110, FREEZE);
+    let refusal = refused_with(Refusal::Moved { collection: TABLE });
+    assert_eq!(origin.stage_chunk(4 * SECOND - SECOND / 10, 2), refusal);
+    let accepted = Applied::Outcome(Ok(Outcome::Done));
+    assert_eq!(origin.stage_chunk(4 * SECOND + SECOND / 10, 3), accepted);
+}
+
 /// See journal/bugs/move-delays-staged-commit.md.
 #[test]
 #[should_panic(expected = "the move refused every new stage")]
@@ -195,8 +207,8 @@ fn accept_a_new_stage_within_five_seconds_during_a_move() {
     origin.apply(110, FREEZE);
     let is_accepted = (0..=51).any(|step| {
         let stamp = 120 + step * SECOND / 10;
-        // The active stage commits after 4.9 s, so the freeze directly follows the wait for it.
-        if step == 49 {
+        // The active stage commits after 3.9 s, so the freeze directly follows the wait for it.
+        if step == 39 {
             let mut transaction = create_write(1, "a");
             transaction.attempt.lease_token.expiry = Timestamp::MAX;
             transaction.part.staged_writes.push((TABLE, StagedRows { stage: 1, chunk_count: 1 }));
