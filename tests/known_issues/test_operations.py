@@ -45,7 +45,7 @@ def test_repair_new_partitions_after_aborted_scale_out(cluster, is_control):
     assert poll_until(lambda: not list_leaderless_partitions(), 20, 1)
 
 
-@pytest.mark.known_issue("after a vouch, every new source begins with a gap")
+@pytest.mark.known_issue("after a vouch, a new source can begin with a gap", strict=False)
 def test_read_backfill_of_new_source_after_vouch(cluster, is_control):
     source = "newcomer/events"
     cluster.start_store()
