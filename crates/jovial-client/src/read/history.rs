@@ -483,8 +483,15 @@ impl Client {
     ) -> Result<Vec<ReadTarget>> {
         let handles = || targets.iter().map(|target| &target.collection);
         let ReadTime::At(timestamp) = time else {
-            let sources = list_sources(handles());
-            return Ok(self.add_current_versions(targets, &sources).await?.0);
+            let (current, _) = self.add_current_versions(targets, &list_sources(handles())).await?;
+            let sources = list_sources(&list_collections(&current));
+            // A snapshot needs no version, but the current one lets the listen read ahead.
+            return match Collection::combine_history_versions(&sources) {
+                Some(version) if combined == Some(version) => {
+                    self.distribute_history_version(targets, version).await
+                }
+                _ => Ok(current),
+            };
         };
         if let Some(combined) = combined {
             return self.distribute_history_version(targets, combined).await;
