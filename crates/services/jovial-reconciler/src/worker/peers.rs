@@ -90,8 +90,9 @@ pub(super) async fn may_open_writer(
             Purpose::Recompute if is_pending && !is_same_definition && is_stalled => false,
             Purpose::Recompute if replica.is_current() => true,
             // The predecessor has other inputs, so it may resume where this definition cannot.
+            // It cannot while it waits for the handle that this successor has taken.
             Purpose::Recompute if is_pending && !is_same_definition && !replica.has_failed() => {
-                true
+                !(replica.needs_writer && owner == Some(lease.id()))
             }
             _ => replica.needs_writer && (wins_tie || is_taking_over),
         }
