@@ -179,13 +179,15 @@ async fn refuse_listen_from_lost_offset() {
     writer.compare_and_append(Timestamp(5), Timestamp(10), Vec::new()).await.unwrap();
     let lost = client.read(&[ReadTarget::all(&source)], ReadTime::Freshest).await.unwrap();
     assert_eq!(lost.timestamp(), Timestamp(9));
+    let lost_version = client.describe_collection(&source).await.unwrap().history_version;
     recover_from_survivor(&mut fleet, &["t/offsets"]);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();
     writer.compare_and_append(Timestamp(5), Timestamp(20), Vec::new()).await.unwrap();
     let (targets, start) = ([ReadTarget::all(&source)], ListenStart::resume_at(Timestamp(10)));
-    for handle in [source.clone(), client.resolve_collection(source.name()).await.unwrap()] {
+    let resolved = client.resolve_collection(source.name()).await.unwrap();
+    for handle in [source.clone(), resolved, source.with_history_version(Some(lost_version))] {
         let targets = [ReadTarget::all(&handle)];
         let listen = async { lease.listen(&targets, start).await?.next_batch().await };
         assert_eq!(listen.await.unwrap_err().kind, ErrorKind::Compacted);
