@@ -13,7 +13,8 @@ const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// Heavy writes raise the default memory limit by its minimum for this many cores.
 const CORES_PER_BUFFER_SCALE: usize = 8;
 const MAX_BUFFER_SCALE: u64 = 4;
-const MIN_DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
+/// Under the default limit, the buffers have the shares of this, unless the machine has less.
+const DEFAULT_BUFFER_MEMORY: ByteSize = ByteSize::gib(1);
 
 /// The keys of a configuration file, which are also the options of `jovial store`.
 #[derive(Clone, Debug, Deserialize)]
@@ -36,7 +37,7 @@ pub struct StoreConfig {
     pub marker_dir: PathBuf,
     /// The resident memory of the process. Caches, memtables, Raft logs, requests, responses and
     /// collections have at most a share each, and logs and memtables give way near the limit.
-    /// The default is 1 GiB, and grows with the collections and holds, and under heavy writes.
+    /// The default is up to 2 GiB, and grows with the collections and holds, and under heavy writes.
     pub memory_limit: Option<ByteSize>,
     /// The memory of the machine or the container, of which the default limit takes at most three quarters.
     #[serde(skip)]
@@ -95,11 +96,13 @@ impl StoreConfig {
         self.client_threads == 0
     }
 
-    /// Returns the memory limit in bytes without collections and holds, and the most that they raise it to.
+    /// Returns the bytes of which the buffers have their shares, and the highest memory limit.
     pub fn get_memory_limit_range(&self) -> RangeInclusive<u64> {
-        let min_bytes = self.memory_limit.unwrap_or(MIN_DEFAULT_MEMORY_LIMIT).0;
-        let max_bytes = self.memory_limit.map_or(self.available_memory_bytes / 4 * 3, |it| it.0);
-        min_bytes..=max_bytes.max(min_bytes)
+        if let Some(ByteSize(limit_bytes)) = self.memory_limit {
+            return limit_bytes..=limit_bytes;
+        }
+        let max_bytes = (self.available_memory_bytes / 4 * 3).max(MIN_MEMORY_LIMIT.0);
+        DEFAULT_BUFFER_MEMORY.0.min(max_bytes)..=max_bytes
     }
 
     /// Returns the highest multiple of the least memory limit that heavy writes raise it to, together with the
@@ -129,7 +132,7 @@ impl StoreConfig {
                 .is_ok_and(|address: std::net::SocketAddr| address.ip().is_unspecified()),
             "other machines cannot connect to {advertised}: pass --advertise HOST:PORT"
         );
-        let memory_limit = self.memory_limit.unwrap_or(MIN_DEFAULT_MEMORY_LIMIT);
+        let memory_limit = self.memory_limit.unwrap_or(MIN_MEMORY_LIMIT);
         ensure!(
             memory_limit >= MIN_MEMORY_LIMIT,
             "memory-limit is too low: memory-limit={memory_limit}, minimum={MIN_MEMORY_LIMIT}"

@@ -29,6 +29,9 @@ const RATE_SAMPLE_PERIOD: u64 = 5;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(300);
 /// Collections and holds may take one of this many parts of the limit.
 pub(crate) const STATE_SHARE_DIVISOR: u64 = 2;
+/// Links, merges and the allocator's slack get at most one of this many parts of the highest limit,
+/// which leaves room for other nodes on a small machine.
+const UNBUDGETED_SHARE_DIVISOR: u64 = 6;
 
 /// The memory of a process that runs a node.
 #[derive(Clone, Copy, Debug)]
@@ -45,10 +48,12 @@ pub fn get_memory_usage() -> Option<MemoryUsage> {
 }
 
 /// Returns the limit within `limit_range` that has room for `state_bytes` of collections and holds,
-/// and for `buffer_scale` times the logs and memtables.
+/// for `buffer_scale` times the buffers, and for what has no budget. The logs give way only near the
+/// limit, so a node with memory to spare must not get there under an ordinary load.
 fn select_limit(limit_range: &RangeInclusive<u64>, state_bytes: u64, buffer_scale: u64) -> u64 {
-    let (min_bytes, max_bytes) = (*limit_range.start(), *limit_range.end());
-    ((STATE_SHARE_DIVISOR * state_bytes).max(min_bytes) + (buffer_scale - 1) * min_bytes)
+    let (buffer_bytes, max_bytes) = (*limit_range.start(), *limit_range.end());
+    let unbudgeted_bytes = buffer_bytes.min(max_bytes / UNBUDGETED_SHARE_DIVISOR);
+    (STATE_SHARE_DIVISOR * state_bytes + buffer_scale * buffer_bytes + unbudgeted_bytes)
         .min(max_bytes)
 }
 
@@ -149,15 +154,19 @@ mod tests {
 
     #[test]
     fn raise_only_the_default_limit_with_the_state_and_within_the_machine() {
-        for (memory_limit, available_gib, collection_count, expected_mib) in [
-            (None, 8, 150_000, 1024),
-            (None, 8, 1_500_000, 4119),
-            (None, 8, 5_000_000, 6144),
-            (None, 1, 1_500_000, 1024),
-            (Some(ByteSize::gib(2)), 8, 0, 2048),
-            (Some(ByteSize::gib(2)), 8, 1_500_000, 2048),
+        for (memory_limit, available_mib, collection_count, expected_mib) in [
+            (None, 8192, 0, 2048),
+            (None, 8192, 150_000, 2459),
+            (None, 8192, 5_000_000, 6144),
+            (None, 65_536, 1_500_000, 6167),
+            (None, 4096, 0, 1536),
+            (None, 1024, 1_500_000, 768),
+            (None, 512, 0, 384),
+            (None, 32, 0, 64),
+            (Some(ByteSize::gib(2)), 8192, 0, 2048),
+            (Some(ByteSize::gib(2)), 8192, 1_500_000, 2048),
         ] {
-            let available_memory_bytes = available_gib * GIB;
+            let available_memory_bytes = available_mib << 20;
             let config = StoreConfig { memory_limit, available_memory_bytes, ..Default::default() };
             let state_bytes = estimate_state_bytes(collection_count, 0);
             let limit_bytes = select_limit(&config.get_memory_limit_range(), state_bytes, 1);
@@ -178,7 +187,9 @@ mod tests {
             let config = StoreConfig { memory_limit, available_memory_bytes, ..Default::default() };
             let scale = config.get_max_buffer_scale(core_count);
             assert_eq!(scale, expected_scale, "core_count={core_count}");
-            assert_eq!(select_limit(&config.get_memory_limit_range(), 0, scale), scale * GIB);
+            let [least, scaled] =
+                [1, scale].map(|scale| select_limit(&config.get_memory_limit_range(), 0, scale));
+            assert_eq!(scaled - least, (scale - 1) * GIB);
         }
     }
 

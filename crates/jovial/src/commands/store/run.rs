@@ -42,7 +42,7 @@ pub struct StoreArgs {
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
     /// The target for the node's resident memory
-    /// [default: 1GiB, or twice what the collections and holds need, up to 3/4 of the machine]
+    /// [default: up to 2GiB, plus twice what the collections and holds need, within 3/4 of the machine]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
     /// The bytes per second of all outgoing snapshots together [default: 64MiB]
