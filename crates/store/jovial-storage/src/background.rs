@@ -1,5 +1,5 @@
-//! The engine's threads: flushes, compaction, scheduling, log archives, deletion, scrubbing and
-//! scans for live sizes.
+//! The engine's threads: flushes, compaction, scheduling, log archives, deletion, scrubbing, key
+//! indexes and scans for live sizes.
 
 use std::convert::Infallible;
 use std::io;
@@ -18,6 +18,7 @@ use crate::engine::Shared;
 use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
 use crate::holes::reclaim_dropped_space;
+use crate::indexing::maintain_key_indexes;
 use crate::live_size::{LiveSizeScanner, ScanPriority};
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
@@ -40,6 +41,9 @@ const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 /// are merged at the same interval.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const RECHECK_STEP_PAUSE: Duration = Duration::from_millis(4);
+/// Key indexes are reviewed at this interval, and built from up to 128 MiB a second.
+const INDEXING_INTERVAL: Duration = Duration::from_secs(1);
+const INDEXING_STEP_PAUSE: Duration = Duration::from_millis(4);
 /// The scans for live sizes are planned at this interval.
 const LIVE_SIZE_INTERVAL: Duration = Duration::from_millis(500);
 /// Unless they are urgent, they pause for this multiple of their duration.
@@ -96,6 +100,7 @@ impl BackgroundThreads {
         threads.spawn("storage-reclaim", run_reclamation)?;
         threads.spawn("storage-scrub", run_scrubber)?;
         threads.spawn("storage-recheck", run_rechecker)?;
+        threads.spawn("storage-index", run_indexing)?;
         threads.spawn("storage-size", run_live_size_scans)?;
         Ok(threads)
     }
@@ -242,6 +247,13 @@ fn run_rechecker(shared: &Arc<Shared>, stop: &StopSignal) {
                 tracing::error!(group = group.id.0, %error, "cannot rebuild the replica from damaged copies");
             }
         }
+    }
+}
+
+fn run_indexing(shared: &Arc<Shared>, stop: &StopSignal) {
+    lower_thread_priority(2);
+    while stop.sleep(INDEXING_INTERVAL) {
+        maintain_key_indexes(shared, || stop.sleep(INDEXING_STEP_PAUSE));
     }
 }
 

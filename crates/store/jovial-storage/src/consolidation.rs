@@ -72,13 +72,16 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
 
     /// Writes the runs of `owner`. Owners must be added in increasing order.
     pub fn add_owner(&mut self, owner: Owner, sources: &[Source], since: Timestamp) -> Result<()> {
+        self.base.section.summary.get_or_insert_default();
+        self.history.section.summary.get_or_insert_default();
         let max_cancelled_bytes = self.write_key_sections(owner, sources, since)?;
         if let Some(base) = self.base.finish(&mut self.writer.output, owner)? {
-            self.writer.add_run(base);
+            self.writer.add_run(base, self.base.section.summary.get_or_insert_default());
         }
         let Some(mut run) = self.history.finish(&mut self.writer.output, owner)? else {
             return Ok(());
         };
+        let mut summary = self.history.section.summary.take().unwrap_or_default();
         let tuning = &self.writer.output.file.store.tuning;
         let needs_net = max_cancelled_bytes > tuning.cancelled_limit_bytes;
         if !run.bounds.is_single() && run.by_key.byte_count > tuning.sortable_run_bytes {
@@ -87,7 +90,8 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
         if needs_net {
             run.net = Some(Box::new(self.write_net_section(sources, since)?));
         }
-        self.writer.add_run(run);
+        self.writer.add_run(run, &mut summary);
+        self.history.section.summary = Some(summary);
         Ok(())
     }
 

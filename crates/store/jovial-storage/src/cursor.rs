@@ -19,7 +19,7 @@ enum Input {
     /// An update outside `bounds` is corrupt: a merge could not put it in order.
     Blocks {
         block: Bytes,
-        reader: SectionReader,
+        reader: Box<SectionReader>,
         bounds: TimeBounds,
     },
 }
@@ -53,7 +53,7 @@ impl Cursor {
         order: Order,
         start: Option<Update<'_>>,
     ) -> Result<Option<Self>> {
-        let input = Input::Blocks { block, reader, bounds };
+        let input = Input::Blocks { block, reader: Box::new(reader), bounds };
         let mut cursor = Self { input, span: UpdateSpan::default(), timestamp: None };
         while cursor.advance()? {
             if start.is_none_or(|start| order.compare(&cursor.update(), &start).is_ge()) {
@@ -67,7 +67,7 @@ impl Cursor {
         Self { timestamp, ..self }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn update(&self) -> Update<'_> {
         let update = self.span.resolve(match &self.input {
             Input::Segment { segment, .. } => segment.buffer(),
@@ -80,7 +80,7 @@ impl Cursor {
     pub fn get_block_bytes(&self) -> usize {
         match &self.input {
             Input::Segment { .. } => 0,
-            Input::Blocks { block, .. } => block.len(),
+            Input::Blocks { block, reader, .. } => block.len().max(reader.get_buffered_bytes()),
         }
     }
 
@@ -110,7 +110,7 @@ impl Cursor {
         };
         reader.skip_to_end();
         let block = Bytes::from(prefix.into_boxed_slice());
-        let cursor = Self::open_blocks(block, reader, TimeBounds::ALL, Order::Time, None)?;
+        let cursor = Self::open_blocks(block, *reader, TimeBounds::ALL, Order::Time, None)?;
         Ok((cursor, omitted_timestamp))
     }
 
@@ -124,7 +124,7 @@ impl Cursor {
     }
 
     /// Moves to the next update. After it returns false or an error, the cursor must not be used.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Result<bool> {
         match &mut self.input {
             Input::Segment { segment, view, position } => {
@@ -140,10 +140,13 @@ impl Cursor {
                     let Some(next) = reader.read_next_block()? else { return Ok(false) };
                     (*block, offset) = (next, 0);
                 }
-                self.span = reader.decode_update(block, offset)?;
-                if !bounds.contains(self.span.timestamp) {
+                let Some(span) = UpdateSpan::decode_update(block, offset) else {
+                    return Err(reader.describe_corruption("malformed block"));
+                };
+                if !bounds.contains(span.timestamp) {
                     return Err(reader.describe_corruption("a timestamp is outside its run"));
                 }
+                self.span = span;
             }
         }
         Ok(true)

@@ -69,6 +69,7 @@ pub(crate) struct Metrics {
     pub compaction_bytes_per_sec: AtomicU64,
     /// The memory that writes have added to memtables, or copied because a read had pinned it.
     pub memtable_input_bytes: AtomicU64,
+    pub key_index_bytes: AtomicU64,
     pub flushed_bytes: AtomicU64,
     pub compacted_bytes: AtomicU64,
     pub corruption_count: AtomicU64,
@@ -339,6 +340,11 @@ impl Engine {
             statistics.ingested_bytes += state.ingested_bytes;
         }
         statistics
+    }
+
+    /// Returns the memory of the key indexes at the latest measurement.
+    pub fn get_key_index_bytes(&self) -> u64 {
+        self.shared.metrics.key_index_bytes.load(Relaxed)
     }
 
     /// Lets the memtables take `scale` times their share of [`Options::memory_limit_bytes`].

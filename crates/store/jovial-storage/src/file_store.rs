@@ -13,10 +13,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use jovial_types::GroupId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::KeyIndex;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OpenFile};
 use crate::frame::{self, FrameHandle, PREFIX_BYTES, Salt};
@@ -73,7 +74,6 @@ impl std::fmt::Display for FileName {
 pub(crate) enum CacheKey {
     Frame(u64),
     RunInTimeOrder(u64),
-    KeySummary(u64),
 }
 
 #[derive(Clone)]
@@ -159,6 +159,8 @@ impl FileStore {
             has_failed_read: AtomicBool::new(false),
             punched_bytes: AtomicU64::new(0),
             needs_erasure: AtomicBool::new(false),
+            key_index: RwLock::default(),
+            unindexed_seek_count: AtomicU64::new(0),
         })
     }
 
@@ -191,6 +193,10 @@ pub(crate) struct StoredFile {
     pub punched_bytes: AtomicU64,
     /// An erasure waits for a rewrite without the dropped runs.
     pub needs_erasure: AtomicBool,
+    /// See [`crate::indexing`].
+    pub key_index: RwLock<Option<KeyIndex>>,
+    /// The searches for a key range that found no `key_index`.
+    pub unindexed_seek_count: AtomicU64,
 }
 
 impl StoredFile {
@@ -274,16 +280,6 @@ impl StoredFile {
             self.store.blocks.insert(key, payload.clone());
         }
         Some(payload)
-    }
-
-    /// Like `get_or_load`, but never waits for another thread's `load`.
-    pub fn find_or_load(
-        &self,
-        key: CacheKey,
-        load: impl FnOnce() -> Result<Bytes>,
-    ) -> Result<Bytes> {
-        let (blocks, key) = (&self.store.blocks, (self.id, key));
-        blocks.get(&key).map_or_else(|| load().inspect(|it| blocks.insert(key, it.clone())), Ok)
     }
 
     pub fn get_or_load(

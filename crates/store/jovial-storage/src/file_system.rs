@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::fcntl::FallocateFlags;
+use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskSpace {
@@ -52,6 +53,13 @@ pub(crate) trait OpenFile: Send + Sync {
 pub(crate) struct LocalDirectory {
     path: PathBuf,
     handle: File,
+    is_in_memory: bool,
+}
+
+struct LocalFile {
+    file: File,
+    /// Its file system has no disk, and refuses `RWF_NOWAIT`.
+    is_in_memory: bool,
 }
 
 impl LocalDirectory {
@@ -63,11 +71,13 @@ impl LocalDirectory {
             fs::TryLockError::WouldBlock => io::Error::other("another process is using it"),
             fs::TryLockError::Error(error) => error,
         })?;
-        Ok(Self { path: path.to_owned(), handle })
+        let is_in_memory = fstatfs(&handle).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
+        Ok(Self { path: path.to_owned(), handle, is_in_memory })
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn OpenFile>> {
-        Ok(Arc::new(options.read(true).write(true).open(self.path.join(name))?))
+        let file = options.read(true).write(true).open(self.path.join(name))?;
+        Ok(Arc::new(LocalFile { file, is_in_memory: self.is_in_memory }))
     }
 }
 
@@ -119,32 +129,33 @@ fn ignore_unsupported(result: nix::Result<()>) -> io::Result<()> {
     }
 }
 
-impl OpenFile for File {
+impl OpenFile for LocalFile {
     fn get_size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
         // The call takes an offset of -1 for the file's position.
         let Ok(offset) = offset.try_into() else { return false };
         let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+        let flags = if self.is_in_memory { 0 } else { libc::RWF_NOWAIT };
         // SAFETY: `vector` describes `buffer`, and `self` keeps `descriptor` open.
-        let byte_count = unsafe { libc::preadv2(descriptor, &vector, 1, offset, libc::RWF_NOWAIT) };
+        let byte_count = unsafe { libc::preadv2(descriptor, &vector, 1, offset, flags) };
         usize::try_from(byte_count) == Ok(buffer.len())
     }
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(data, offset)
+        self.file.write_all_at(data, offset)
     }
 
     fn write_back(&self, end: u64) -> io::Result<()> {
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
         // SAFETY: the call takes no pointer, and `self` keeps `descriptor` open.
         let status = unsafe { libc::sync_file_range(descriptor, 0, end as i64, flags) };
         ignore_unsupported(Errno::result(status).map(drop))
@@ -153,43 +164,43 @@ impl OpenFile for File {
     fn evict_from_page_cache(&self, range: Range<u64>) -> io::Result<()> {
         let advice = nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
-        Ok(nix::fcntl::posix_fadvise(self, offset, length, advice)?)
+        Ok(nix::fcntl::posix_fadvise(&self.file, offset, length, advice)?)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.set_len(size)
     }
 
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
         // The kernel would rewrite a partial block, and a power failure could tear its other bytes.
-        let block_bytes = self.metadata()?.blksize().max(4096);
+        let block_bytes = self.file.metadata()?.blksize().max(4096);
         let start = range.start.next_multiple_of(block_bytes);
         let end = range.end - range.end % block_bytes;
         if start < end {
             let flags = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
-            nix::fcntl::fallocate(self, flags, start as i64, (end - start) as i64)?;
+            nix::fcntl::fallocate(&self.file, flags, start as i64, (end - start) as i64)?;
         }
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 }
 
 #[test]
 fn punch_only_whole_blocks_within_the_range() {
-    let file = tempfile::tempfile().unwrap();
-    let block_bytes = file.metadata().unwrap().blksize().max(4096);
+    let file = LocalFile { file: tempfile::tempfile().unwrap(), is_in_memory: false };
+    let block_bytes = file.file.metadata().unwrap().blksize().max(4096);
     let mut expected = vec![7; 4 * block_bytes as usize];
-    file.write_all_at(&expected, 0).unwrap();
+    file.write_at(&expected, 0).unwrap();
     file.punch_hole(1..block_bytes + 1).unwrap();
     match file.punch_hole(1..4 * block_bytes - 1) {
         Ok(()) => expected[block_bytes as usize..3 * block_bytes as usize].fill(0),
         Err(error) => assert_eq!(error.kind(), io::ErrorKind::Unsupported),
     }
     let mut actual = vec![1; expected.len()];
-    file.read_exact_at(&mut actual, 0).unwrap();
+    file.read_at(&mut actual, 0).unwrap();
     assert_eq!(actual, expected);
 }
 
@@ -197,4 +208,14 @@ fn punch_only_whole_blocks_within_the_range() {
 fn ignore_only_an_unsupported_write_back() {
     assert!(ignore_unsupported(Err(Errno::ENOSYS)).is_ok());
     assert!(ignore_unsupported(Err(Errno::EIO)).is_err());
+}
+
+#[test]
+fn read_a_file_in_memory_as_cached() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let file = LocalDirectory::open(directory.path()).unwrap().create_file("file").unwrap();
+    file.write_at(b"contents", 0).unwrap();
+    let mut buffer = [0; 5];
+    assert!(file.read_cached_at(&mut buffer, 3));
+    assert_eq!(&buffer, b"tents");
 }

@@ -10,7 +10,9 @@ use jovial_types::Timestamp;
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::source::Source;
-use crate::update::{Abbreviation, Order, Update, View};
+use crate::update::{Abbreviation, Order, Update, View, compare_bytes};
+
+const OUT_OF_ORDER: &str = "updates are out of order";
 
 struct Input {
     /// Of the cursor's update.
@@ -25,22 +27,32 @@ struct Input {
 }
 
 impl Input {
+    #[inline(always)]
     fn is_before_end(&self) -> bool {
-        self.end_key.as_deref().is_none_or(|end_key| self.cursor.update().key < end_key)
+        let is_before = |end_key| compare_bytes(self.cursor.update().key, end_key).is_lt();
+        self.end_key.as_deref().is_none_or(is_before)
+    }
+
+    #[inline(never)]
+    fn compare_updates(&self, other: &Self) -> Ordering {
+        self.order.compare(&self.cursor.update(), &other.cursor.update())
     }
 }
 
 impl Ord for Input {
-    #[inline]
+    #[inline(always)]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.abbreviation.time, self.target_index)
-            .cmp(&(other.abbreviation.time, other.target_index))
-            .then_with(|| self.abbreviation.cmp(&other.abbreviation))
-            .then_with(|| self.order.compare(&self.cursor.update(), &other.cursor.update()))
+        let [left, right] =
+            [self, other].map(|it| (it.abbreviation.time, it.target_index, it.abbreviation.row));
+        if left == right {
+            return self.compare_updates(other);
+        }
+        if left < right { Ordering::Less } else { Ordering::Greater }
     }
 }
 
 impl PartialOrd for Input {
+    #[inline(always)]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -65,8 +77,9 @@ pub(crate) struct Merge {
     timestamp: Timestamp,
     /// The sum of the diffs of the current row at `timestamp`.
     pub sum: i128,
-    /// Of the current update, if there is one.
-    abbreviation: Option<Abbreviation>,
+    has_update: bool,
+    /// An input was added since the current update, and was not compared with it.
+    has_new_input: bool,
     pub target_index: u32,
     /// True if the next update has the current key and value.
     pub has_more_of_row: bool,
@@ -87,7 +100,8 @@ impl Merge {
             key_length: 0,
             timestamp: Timestamp::MIN,
             sum: 0,
-            abbreviation: None,
+            has_update: false,
+            has_new_input: false,
             target_index: 0,
             has_more_of_row: false,
             scanned_bytes: 0,
@@ -123,6 +137,7 @@ impl Merge {
             Input { abbreviation, cursor, order: self.order, target_index, end_key, source_index }
         });
         self.inputs.extend(input.filter(Input::is_before_end).map(Box::new).map(Reverse));
+        (self.has_new_input, self.has_more_of_row) = (self.has_update, false);
     }
 
     /// Returns the timestamp of the next update, or `None` at the end.
@@ -136,6 +151,7 @@ impl Merge {
     }
 
     /// Returns the current row and timestamp. Its `diff` is 0, since `sum` may not fit.
+    #[inline]
     pub fn update(&self) -> Update<'_> {
         let (key, value) = self.row.split_at(self.key_length);
         Update { key, value, timestamp: self.timestamp, diff: 0 }
@@ -145,56 +161,74 @@ impl Merge {
     pub fn advance(&mut self) -> Result<bool> {
         let Some(Reverse(first)) = self.inputs.peek() else { return Ok(false) };
         let (update, row_abbreviation) = (first.cursor.update(), first.abbreviation.row);
-        if !self.is_after_current(first) {
-            return Err(first.cursor.describe_corruption("updates are out of order"));
+        if self.has_new_input {
+            let row_order = update.compare_row(&self.update());
+            if self.compare_with_current(first, row_order).is_le() {
+                return Err(first.cursor.describe_corruption(OUT_OF_ORDER));
+            }
         }
-        self.abbreviation = Some(first.abbreviation);
-        self.row.clear();
-        self.row.extend_from_slice(update.key);
-        self.row.extend_from_slice(update.value);
+        if !self.has_more_of_row {
+            self.row.clear();
+            self.row.extend_from_slice(update.key);
+            self.row.extend_from_slice(update.value);
+        }
         (self.key_length, self.target_index) = (update.key.len(), first.target_index);
         (self.timestamp, self.sum) = (update.timestamp, 0);
+        (self.has_update, self.has_new_input) = (true, false);
         loop {
             self.consume_first_input()?;
-            let next = self.inputs.peek().filter(|next| {
-                next.0.target_index == self.target_index
-                    && next.0.abbreviation.row == row_abbreviation
-            });
-            let next = next.map(|next| next.0.cursor.update());
-            let next = next.filter(|next| next.has_same_row(&self.update()));
-            self.has_more_of_row = next.is_some();
-            if next.is_none_or(|next| next.timestamp != self.timestamp) {
+            let Some(Reverse(next)) = self.inputs.peek() else {
+                self.has_more_of_row = false;
                 return Ok(true);
+            };
+            let row_order = (next.abbreviation.row.cmp(&row_abbreviation))
+                .then_with(|| next.cursor.update().compare_row(&self.update()));
+            self.has_more_of_row = row_order.is_eq() && next.target_index == self.target_index;
+            match self.compare_with_current(next, row_order) {
+                Ordering::Less => return Err(next.cursor.describe_corruption(OUT_OF_ORDER)),
+                Ordering::Equal => {}
+                Ordering::Greater => return Ok(true),
             }
         }
     }
 
-    #[inline]
-    fn is_after_current(&self, input: &Input) -> bool {
-        let Some(current) = &self.abbreviation else { return true };
-        (input.abbreviation.time, input.target_index, &input.abbreviation.row)
-            .cmp(&(current.time, self.target_index, &current.row))
-            .then_with(|| self.order.compare(&input.cursor.update(), &self.update()))
-            .is_gt()
+    /// `row_order` compares only the keys and values.
+    #[inline(always)]
+    fn compare_with_current(&self, input: &Input, row_order: Ordering) -> Ordering {
+        match self.order {
+            Order::Key => {
+                row_order.then_with(|| input.cursor.update().timestamp.cmp(&self.timestamp))
+            }
+            Order::Time => (input.abbreviation.time, input.target_index)
+                .cmp(&(self.timestamp.0, self.target_index))
+                .then(row_order),
+        }
     }
 
+    #[inline(always)]
     fn consume_first_input(&mut self) -> Result<()> {
         let mut first = self.inputs.peek_mut().expect("the caller has peeked");
-        let update = first.0.cursor.update();
+        let input = &mut *first.0;
+        let update = input.cursor.update();
         self.sum += i128::from(update.diff);
         self.scanned_bytes += update.byte_count();
-        let result = first.0.cursor.advance();
-        if !matches!(result, Ok(true)) || !first.0.is_before_end() {
-            PeekMut::pop(first);
-        } else if first.0.cursor.get_block_bytes() > self.max_idle_block_bytes
-            && first.0.cursor.update().timestamp > self.timestamp
+        match input.cursor.advance() {
+            Ok(true) if input.is_before_end() => {}
+            result => {
+                PeekMut::pop(first);
+                return result.map(drop);
+            }
+        }
+        if self.max_idle_block_bytes != usize::MAX
+            && input.cursor.get_block_bytes() > self.max_idle_block_bytes
+            && input.cursor.update().timestamp > self.timestamp
         {
             let Input { source_index, cursor, .. } = *PeekMut::pop(first).0;
             self.evicted.push((source_index, cursor));
         } else {
-            first.0.abbreviation = self.order.abbreviate(&first.0.cursor.update());
+            input.abbreviation = self.order.abbreviate(&input.cursor.update());
         }
-        result.map(drop)
+        Ok(())
     }
 
     /// In key order, moves past all updates of the next row. Returns the sum of the diffs whose

@@ -10,6 +10,8 @@ use jovial_types::NodeId;
 pub struct Options {
     /// The memory for memtables and the block cache, together. Values below 4 MiB count as 4 MiB.
     pub memory_limit_bytes: u64,
+    /// The memory for the key indexes of batch files, beyond `memory_limit_bytes`.
+    pub key_index_bytes: u64,
     /// Checksums cover these two, so the files of another node are never read.
     pub cluster_id: u64,
     pub node: NodeId,
@@ -17,7 +19,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_limit_bytes: 256 << 20, cluster_id: 0, node: NodeId(1) }
+        Self {
+            memory_limit_bytes: 256 << 20,
+            key_index_bytes: 64 << 20,
+            cluster_id: 0,
+            node: NodeId(1),
+        }
     }
 }
 
@@ -33,6 +40,7 @@ pub(crate) struct Tuning {
     /// The size at which one memtable is flushed.
     pub flush_group_bytes: u64,
     pub cache_bytes: u64,
+    pub key_index_bytes: u64,
     /// The size at which a memtable's tail segment becomes immutable.
     pub segment_bytes: usize,
     pub block_bytes: usize,
@@ -49,6 +57,13 @@ pub(crate) struct Tuning {
     pub idle_delay: Duration,
 }
 
+impl Tuning {
+    /// Returns the size of the largest key index. Several are built at once, outside the budget.
+    pub fn get_file_index_bytes(&self) -> usize {
+        (self.key_index_bytes / 4) as usize
+    }
+}
+
 impl From<&Options> for Tuning {
     fn from(options: &Options) -> Self {
         let memory_bytes = options.memory_limit_bytes.max(4 << 20);
@@ -59,6 +74,7 @@ impl From<&Options> for Tuning {
             flush_total_bytes: memory_bytes / 2,
             flush_group_bytes: (memory_bytes / 8).min(24 << 20),
             cache_bytes: memory_bytes / 8,
+            key_index_bytes: options.key_index_bytes,
             segment_bytes: 32 << 10,
             block_bytes: 8 << 10,
             index_page_entry_count: 64,

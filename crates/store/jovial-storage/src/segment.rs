@@ -3,18 +3,26 @@
 //! Rows are copied in, rather than kept in the buffers that they arrive in. Otherwise the flush
 //! would free millions of small allocations of a plane's thread, and contend for its allocator.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use jovial_types::Timestamp;
+use parking_lot::Mutex;
 
-use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View, split_sum};
+use crate::key_code::compute_key_code;
+use crate::prefetch::prefetch_value;
+use crate::update::{
+    Abbreviation, Order, TimeBounds, Update, UpdateSpan, View, get_prefix, split_sum,
+};
 
 const SAMPLE_INTERVAL: usize = 8;
 const PREFETCH_COUNT: usize = 16;
-const CACHE_LINE_BYTES: usize = 64;
+const PREFETCHED_ROW_BYTES: usize = 192;
 /// Sorting a segment costs about as much as filtering it this many times.
-const MAX_FILTER_COUNT: u32 = 8;
+const MAX_FILTER_COUNT: u32 = 128;
+/// Filtering this many rows costs about as much as a seek among them.
+const MAX_UNSORTED_ROW_COUNT: usize = 512;
 
 /// A row's location in a segment, with the sum of the diffs of all rows equal to it, or a part of it.
 #[derive(Clone, Copy)]
@@ -40,6 +48,37 @@ struct Write {
     end: u32,
 }
 
+/// The code of each row's key, in order of arrival. Readers extend it, so it costs a write nothing.
+#[derive(Default)]
+struct KeyCodes {
+    /// A prefix of the first key.
+    reference: [u8; 32],
+    /// Each with the offset of its row.
+    codes: Vec<(u32, u32)>,
+    /// The number and the size of the writes that have codes.
+    write_count: usize,
+    byte_count: usize,
+}
+
+impl KeyCodes {
+    fn add_new_writes(&mut self, buffer: &[u8], writes: &[Write]) {
+        // Each row's offset follows from the row before it, so the loop would wait for every miss.
+        prefetch_value(&buffer[self.byte_count..]);
+        for write in &writes[self.write_count..] {
+            let (buffer, mut offset) = (&buffer[..write.end as usize], write.start as usize);
+            while let Some(span) = UpdateSpan::decode_row(buffer, offset, write.timestamp) {
+                let key = span.resolve(buffer).key;
+                if self.codes.is_empty() {
+                    self.reference = get_prefix(key);
+                }
+                self.codes.push((compute_key_code(key, &self.reference), offset as u32));
+                offset = span.end;
+            }
+        }
+        (self.write_count, self.byte_count) = (writes.len(), buffer.len());
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Segment {
     /// Rows in the encoding of `Rows`.
@@ -50,6 +89,7 @@ pub(crate) struct Segment {
     indexes: OnceLock<Box<[OnceLock<Index>; 3]>>,
     /// The calls of `select_keys` since the last write.
     filter_count: AtomicU32,
+    key_codes: Mutex<KeyCodes>,
 }
 
 impl Clone for Segment {
@@ -76,7 +116,7 @@ impl Segment {
 
     /// Returns the allocated bytes, with an allowance for one index and for the owner's entry.
     pub fn memory_bytes(&self) -> u64 {
-        (256 + self.buffer.capacity() + self.writes.len() * 48) as u64
+        (320 + self.buffer.capacity() + self.writes.len() * 48) as u64
     }
 
     pub fn push(&mut self, timestamp: Timestamp, rows: &[u8]) {
@@ -116,31 +156,50 @@ impl Segment {
         Arc::new(segment)
     }
 
-    /// Returns a segment with only the keys that satisfy `is_selected`, or `None` if it is better to
-    /// use an index. A segment that is written as often as it is read is thus never sorted. An index
-    /// in time order does not help to find a key.
-    pub fn select_keys(&self, is_selected: impl Fn(&[u8]) -> bool, order: Order) -> Option<Self> {
-        let is_often_read = || {
-            self.indexes.get().is_some()
-                || self.filter_count.fetch_add(1, Relaxed) >= MAX_FILTER_COUNT
-        };
-        if (order == Order::Key || self.bounds.is_single()) && is_often_read() {
+    /// Returns whether `select_keys` leaves the search in key order to an index.
+    fn is_worth_sorting(&self, row_count: usize) -> bool {
+        row_count > MAX_UNSORTED_ROW_COUNT
+            && (self.indexes.get().is_some() || self.filter_count.load(Relaxed) >= MAX_FILTER_COUNT)
+    }
+
+    /// Returns the bytes that `select_keys` passes over in key order, or all if it would have to wait.
+    pub fn count_filtered_bytes(&self) -> usize {
+        match self.key_codes.try_lock() {
+            Some(it) if self.is_worth_sorting(it.codes.len()) => 0,
+            Some(it) => self.buffer.len() - it.byte_count + size_of_val(&it.codes[..]),
+            None => self.buffer.len(),
+        }
+    }
+
+    /// Returns a segment with only the keys that are in `range` and satisfy `is_selected`, or `None`
+    /// if it is better to use an index. A segment that is written as often as it is read is thus
+    /// never sorted. An index in time order does not help to find a key.
+    pub fn select_keys(
+        &self,
+        range: Range<&[u8]>,
+        is_selected: impl Fn(&[u8]) -> bool,
+        order: Order,
+    ) -> Option<Self> {
+        let mut key_codes = self.key_codes.lock();
+        let is_in_key_order = order == Order::Key || self.bounds.is_single();
+        if is_in_key_order && self.is_worth_sorting(key_codes.codes.len()) {
             return None;
         }
-        // Each row's offset follows from the row before it, so the loop would wait for every miss.
-        let lines = self.buffer.iter().step_by(CACHE_LINE_BYTES);
-        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+        self.filter_count.fetch_add(1, Relaxed);
+        prefetch_value(&key_codes.codes[..]);
+        key_codes.add_new_writes(&self.buffer, &self.writes);
+        let [start, end] =
+            [range.start, range.end].map(|key| compute_key_code(key, &key_codes.reference));
         let mut selected = Self::default();
-        for (timestamp, rows) in self.list_writes() {
-            let mut offset = 0;
-            while let Some(span) = UpdateSpan::decode_row(rows, offset, timestamp) {
-                if is_selected(span.resolve(rows).key) {
-                    selected.push(timestamp, &rows[offset..span.end]);
+        for (_, offset) in key_codes.codes.iter().filter(|(code, _)| (start..=end).contains(code)) {
+            let span = UpdateSpan::decode_row(&self.buffer, *offset as usize, Timestamp::MIN)
+                .expect("the row was decoded for its code");
+            if is_selected(span.resolve(&self.buffer).key) {
+                let write = self.writes[self.writes.partition_point(|it| it.end <= *offset)];
+                selected.push(write.timestamp, &self.buffer[*offset as usize..span.end]);
+                if 2 * selected.row_bytes() > self.row_bytes() {
+                    return None;
                 }
-                offset = span.end;
-            }
-            if 2 * selected.row_bytes() > self.row_bytes() {
-                return None;
             }
         }
         Some(selected)
@@ -163,6 +222,7 @@ impl Segment {
     fn build_index(&self, view: View) -> Index {
         let order = view.order();
         let mut rows = Vec::with_capacity(self.writes.len() * 3);
+        prefetch_value(&self.buffer[..]);
         for (write_index, write) in (0..).zip(&self.writes) {
             let (buffer, mut offset) = (&self.buffer[..write.end as usize], write.start as usize);
             while let Some(span) = UpdateSpan::decode_row(buffer, offset, write.timestamp) {
@@ -215,18 +275,16 @@ impl Segment {
     #[inline]
     pub fn prefetch_rows(&self, index: &Index, position: usize) {
         if position.is_multiple_of(PREFETCH_COUNT) {
-            let load_row = |entry: &IndexEntry| {
-                let row = self.buffer[entry.offset as usize..].iter().step_by(CACHE_LINE_BYTES);
-                let timestamp = self.writes[entry.write_index as usize].timestamp;
-                row.take(4).fold(timestamp.0 as u8, |sum, byte| sum ^ byte)
-            };
-            let entries = index.entries[position..].iter().take(PREFETCH_COUNT);
-            std::hint::black_box(entries.map(load_row).fold(0, |sum, byte| sum ^ byte));
+            for entry in index.entries[position..].iter().take(PREFETCH_COUNT) {
+                let row = &self.buffer[entry.offset as usize..];
+                prefetch_value(&row[..row.len().min(PREFETCHED_ROW_BYTES)]);
+                prefetch_value(&self.writes[entry.write_index as usize]);
+            }
         }
     }
 
     /// Returns the update of `entry`, as a span of `buffer`.
-    #[inline]
+    #[inline(always)]
     pub fn decode_entry(&self, entry: IndexEntry) -> UpdateSpan {
         let timestamp = self.writes[entry.write_index as usize].timestamp;
         let mut span = UpdateSpan::decode_row(&self.buffer, entry.offset as usize, timestamp)

@@ -1,12 +1,13 @@
 //! The immutable pieces of a collection that reads and merges combine.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use jovial_types::{KeyRange, Timestamp};
 
-use crate::batch::{BatchFile, BlockReplacements, SectionReader};
+use crate::batch::{BatchFile, BlockReplacements, RangeLocation, SectionReader};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::file_store::CacheKey;
@@ -26,8 +27,6 @@ pub(crate) struct Source {
     storage: Storage,
     /// The commit timestamp, if the rows are stored under a stage without their own.
     timestamp: Option<Timestamp>,
-    /// Its cursors in key order fail instead of reading the disk.
-    pub is_cache_only: bool,
 }
 
 enum ExtentInput<'a> {
@@ -61,15 +60,11 @@ impl Extent<'_> {
 
 impl Source {
     pub fn from_segment(segment: Arc<Segment>, timestamp: Option<Timestamp>) -> Self {
-        Self { storage: Storage::Segment(segment), timestamp, is_cache_only: false }
+        Self { storage: Storage::Segment(segment), timestamp }
     }
 
     pub fn from_run(batch: Arc<BatchFile>, run_index: usize, timestamp: Option<Timestamp>) -> Self {
-        Self {
-            storage: Storage::Run { batch, run_index, replacements: None },
-            timestamp,
-            is_cache_only: false,
-        }
+        Self { storage: Storage::Run { batch, run_index, replacements: None }, timestamp }
     }
 
     /// Returns a reader of a run's stored blocks in key order, and the bounds of their timestamps.
@@ -143,7 +138,7 @@ impl Source {
         })
     }
 
-    /// Returns the bytes that a cursor on `view` must filter or sort before its first update.
+    /// Returns the bytes that a cursor on `view` must sort before its first update.
     pub fn count_unindexed_bytes(&self, view: View) -> usize {
         match &self.storage {
             Storage::Segment(segment) if !segment.has_index(view) => segment.row_bytes(),
@@ -159,54 +154,61 @@ impl Source {
         }
     }
 
-    /// Returns a source with at least the rows whose keys satisfy `is_selected`, or `None` if there
-    /// is no such row.
+    /// Returns the bytes that `narrow_to_keys` passes over.
+    pub fn count_filtered_bytes(&self) -> usize {
+        match &self.storage {
+            Storage::Segment(segment) => segment.count_filtered_bytes(),
+            Storage::Run { .. } => 0,
+        }
+    }
+
+    /// Returns a source with at least the rows whose keys are in `range` and satisfy `is_selected`,
+    /// or `None` if there is no such row.
     pub fn narrow_to_keys(
         &self,
+        range: Range<&[u8]>,
         is_selected: impl Fn(&[u8]) -> bool,
         order: Order,
-    ) -> Option<Self> {
-        let Storage::Segment(segment) = &self.storage else { return Some(self.clone()) };
-        match segment.select_keys(is_selected, order) {
-            None => Some(self.clone()),
+    ) -> Option<Cow<'_, Self>> {
+        let Storage::Segment(segment) = &self.storage else { return Some(Cow::Borrowed(self)) };
+        match segment.select_keys(range, is_selected, order) {
+            None => Some(Cow::Borrowed(self)),
             Some(selected) if selected.row_bytes() == 0 => None,
-            Some(selected) => Some(Self::from_segment(selected.into(), self.timestamp)),
+            Some(selected) => Some(Cow::Owned(Self::from_segment(selected.into(), self.timestamp))),
         }
     }
 
     /// Returns a cursor on the first update of `view` that is not below `start`, if there is one.
     pub fn open_cursor(&self, view: View, start: Option<Update<'_>>) -> Result<Option<Cursor>> {
-        self.open_cursor_until(view, start, None)
+        self.open_cursor_until(view, start, None, false)
     }
 
     /// Like `open_cursor`, but may return `None` if that update's key is not below `end_key`, which
-    /// needs a `view` in key order.
+    /// needs a `view` in key order. With `is_cache_only`, the cursor fails instead of reading the disk.
     pub fn open_cursor_until(
         &self,
         view: View,
         start: Option<Update<'_>>,
         end_key: Option<&[u8]>,
+        is_cache_only: bool,
     ) -> Result<Option<Cursor>> {
         let bounds = self.bounds();
         // The stored timestamps may differ from `bounds`, so a seek in key order ignores them.
         let ignore_time = |start| Update { timestamp: Timestamp::MIN, ..start };
+        let skips_rows = |start: &Update<'_>| start.key.len() + start.value.len() > 0;
         let (view, start) = match (view, start) {
             (View::Time, Some(start)) if start.timestamp > bounds.max => return Ok(None),
             (View::Time, _) => {
                 let start = start.filter(|start| start.timestamp >= bounds.min);
                 if bounds.is_single() { (View::Key, start.map(ignore_time)) } else { (view, start) }
             }
-            _ => (view, start.map(ignore_time)),
+            _ => (view, start.filter(skips_rows).map(ignore_time)),
         };
         let cursor = match &self.storage {
             Storage::Segment(segment) => Cursor::open_segment(segment.clone(), view, start),
-            Storage::Run { batch, run_index, replacements } => open_run(
-                batch,
-                *run_index,
-                replacements,
-                (view, start, end_key),
-                self.is_cache_only,
-            )?,
+            Storage::Run { batch, run_index, replacements } => {
+                open_run(batch, *run_index, replacements, (view, start, end_key), is_cache_only)?
+            }
         };
         Ok(cursor.map(|cursor| cursor.with_timestamp(self.timestamp)))
     }
@@ -229,16 +231,28 @@ fn open_run(
         reader.skip_to_end();
         return Cursor::open_blocks(block, reader, run.bounds, Order::Time, start);
     };
+    let has_net_section = view == View::Net && run.net.is_some();
+    // A later page may start among many blocks of one key, which the key index cannot tell apart.
+    let Update { key, value, .. } = start.unwrap_or_default();
+    let location = end_key
+        .filter(|_| value.is_empty())
+        .and_then(|end_key| batch.locate_range(run_index, key, end_key));
+    if let Some(RangeLocation::Absent) = location {
+        return Ok(None);
+    }
     let mut reader = create_reader(*section);
     reader.replacements.clone_from(replacements);
     reader.is_cache_only = is_cache_only;
-    let mut block = Bytes::new();
-    if let Some(start) = &start {
-        reader.seek(view.order(), start)?;
-        if let Some(end_key) = end_key {
-            block = reader.narrow_to_range(start.key, end_key)?;
+    match (location, &start) {
+        (Some(RangeLocation::From(block_index, handle)), _) if !has_net_section => {
+            reader.seek_to_block(block_index, handle)
         }
+        (_, Some(start)) => reader.seek(view.order(), start)?,
+        (_, None) => {}
+    }
+    if view != View::Time && end_key.is_none() {
+        reader.cached_block_count = 0;
     }
     let bounds = if view == View::Net { TimeBounds::ALL } else { run.bounds };
-    Cursor::open_blocks(block, reader, bounds, view.order(), start)
+    Cursor::open_blocks(Bytes::new(), reader, bounds, view.order(), start)
 }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use jovial_types::{Row, Timestamp};
+use jovial_types::Timestamp;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Update<'a> {
@@ -23,11 +23,20 @@ impl Update<'_> {
         self.key == other.key && self.value == other.value
     }
 
+    #[inline]
+    pub fn compare_row(&self, other: &Update<'_>) -> Ordering {
+        compare_bytes(self.key, other.key).then_with(|| compare_bytes(self.value, other.value))
+    }
+
     /// Appends the timestamp and the row to `block`, in `postcard` encoding.
+    #[inline]
     pub fn encode(&self, block: &mut Vec<u8>) {
-        let Self { key, value, timestamp, diff } = *self;
-        postcard::to_io(&(timestamp, Row { key, value, diff }), block)
-            .expect("a Vec accepts every write");
+        encode_varint(block, self.timestamp.0);
+        for bytes in [self.key, self.value] {
+            encode_varint(block, bytes.len() as u64);
+            block.extend_from_slice(bytes);
+        }
+        encode_varint(block, ((self.diff << 1) ^ (self.diff >> 63)).cast_unsigned());
     }
 }
 
@@ -52,6 +61,35 @@ pub(crate) fn get_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     })
 }
 
+/// Returns `get_prefix` of 8 bytes as a big-endian integer, without a call of `memcpy`.
+#[inline]
+pub(crate) fn load_prefix(bytes: &[u8]) -> u64 {
+    if let Some(prefix) = bytes.first_chunk() {
+        return u64::from_be_bytes(*prefix);
+    }
+    if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        let [first, last] = [first, last].map(|chunk| u64::from(u32::from_be_bytes(*chunk)));
+        return first << 32 | last << (64 - 8 * bytes.len());
+    }
+    bytes
+        .iter()
+        .zip([56, 48, 40])
+        .fold(0, |prefix, (byte, shift)| prefix | u64::from(*byte) << shift)
+}
+
+/// Like `cmp`, but needs no call for most short strings. With AVX-512, `memcmp` also takes hundreds
+/// of cycles for an empty slice, whose address is not mapped.
+#[inline]
+pub(crate) fn compare_bytes(left: &[u8], right: &[u8]) -> Ordering {
+    load_prefix(left).cmp(&load_prefix(right)).then_with(|| {
+        if left.len().min(right.len()) <= 8 {
+            left.len().cmp(&right.len())
+        } else {
+            left.cmp(right)
+        }
+    })
+}
+
 /// Integers that order most updates without a look at their bytes. If the abbreviations of two
 /// updates differ, they are in the order of the updates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,7 +97,7 @@ pub(crate) struct Abbreviation {
     /// The timestamp in time order, and 0 in key order.
     pub time: u64,
     /// 15 bytes of the key, its length up to 16 and, if that is the whole key, 8 bytes of the value.
-    pub row: [u64; 3],
+    pub row: (u128, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,18 +109,23 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    #[inline(always)]
     pub fn abbreviate(self, update: &Update<'_>) -> Abbreviation {
-        let key = u128::from_be_bytes(get_prefix(update.key));
         let key_length = update.key.len().min(16) as u64;
-        let value = if key_length < 16 { u64::from_be_bytes(get_prefix(update.value)) } else { 0 };
+        let key_suffix = load_prefix(update.key.get(8..).unwrap_or_default());
+        let value = if key_length < 16 { load_prefix(update.value) } else { 0 };
         Abbreviation {
             time: if self == Self::Time { update.timestamp.0 } else { 0 },
-            row: [(key >> 64) as u64, (key as u64 & !0xff) | key_length, value],
+            row: (
+                u128::from(load_prefix(update.key)) << 64
+                    | u128::from(key_suffix & !0xff | key_length),
+                value,
+            ),
         }
     }
 
     pub fn compare(self, left: &Update<'_>, right: &Update<'_>) -> Ordering {
-        let compare_rows = || left.key.cmp(right.key).then_with(|| left.value.cmp(right.value));
+        let compare_rows = || left.compare_row(right);
         match self {
             Self::Key => compare_rows().then(left.timestamp.cmp(&right.timestamp)),
             Self::Time => left.timestamp.cmp(&right.timestamp).then_with(compare_rows),
@@ -155,14 +198,14 @@ pub(crate) struct UpdateSpan {
 
 impl UpdateSpan {
     /// Decodes what [`Update::encode`] wrote at `offset`.
-    #[inline]
+    #[inline(always)]
     pub fn decode_update(block: &[u8], mut offset: usize) -> Option<Self> {
         let timestamp = Timestamp(decode_varint(block, &mut offset)?);
         Self::decode_row(block, offset, timestamp)
     }
 
     /// Decodes the row at `offset`. Through `serde`, this took a third of a scan's time.
-    #[inline]
+    #[inline(always)]
     pub fn decode_row(buffer: &[u8], mut offset: usize, timestamp: Timestamp) -> Option<Self> {
         let key = locate_bytes(buffer, &mut offset)?;
         let value = locate_bytes(buffer, &mut offset)?;
@@ -176,6 +219,15 @@ impl UpdateSpan {
         let (key, value) = (&buffer[self.key.clone()], &buffer[self.value.clone()]);
         Update { key, value, timestamp: self.timestamp, diff: self.diff }
     }
+}
+
+#[inline]
+fn encode_varint(buffer: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        buffer.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    buffer.push(value as u8);
 }
 
 /// Decodes a `postcard` integer, and moves `offset` past it.
@@ -206,6 +258,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn load_prefix_of_any_length() {
+        let bytes = [255, 1, 254, 2, 253, 3, 252, 4, 251];
+        for bytes in (0..=bytes.len()).map(|length| &bytes[..length]) {
+            assert_eq!(load_prefix(bytes), u64::from_be_bytes(get_prefix(bytes)), "{bytes:?}");
+        }
+    }
+
+    #[test]
+    fn compare_bytes_like_slices() {
+        let patterns =
+            [[0; 10], [0, 0, 0, 0, 0, 0, 0, 1, 0, 0], [0, 0, 0, 0, 0, 0, 0, 0, 0, 1], [9; 10]];
+        let strings = patterns.iter().flat_map(|it| (0..=10).map(|length| &it[..length]));
+        for left in strings.clone() {
+            assert!(strings.clone().all(|right| compare_bytes(left, right) == left.cmp(right)));
+        }
+    }
+
+    #[test]
     fn decode_complete_postcard_encoding_only() {
         let cases = [
             (0, 0, 0),
@@ -218,6 +288,8 @@ mod tests {
             let (value, mut block) = (vec![0x87; value_bytes], Vec::new());
             Update { key: b"key", value: &value, timestamp: Timestamp(time), diff }
                 .encode(&mut block);
+            let row = jovial_types::Row { key: b"key", value: &value, diff };
+            assert_eq!(block, postcard::to_stdvec(&(Timestamp(time), row)).unwrap());
             let span = UpdateSpan::decode_update(&block, 0).unwrap();
             let update = span.resolve(&block);
             assert_eq!(

@@ -91,6 +91,17 @@ impl Version {
         }
     }
 
+    /// Starts to load what a search for a key range of `collection` needs. Each pass has independent
+    /// misses of the CPU's cache, so its time hardly depends on the number of files.
+    pub fn prefetch_runs(&self, collection: CollectionId) {
+        let files = self.batches.iter().map(|batch| &*batch.file);
+        let runs =
+            Vec::from_iter(files.map(|it| (it, it.find_runs(Owner::Collection(collection)))));
+        let runs = runs.iter().filter(|(_, indexes)| !indexes.is_empty());
+        runs.clone().for_each(|(file, indexes)| file.prefetch_runs(indexes.clone()));
+        runs.for_each(|(file, indexes)| file.prefetch_summaries(indexes.clone()));
+    }
+
     /// Lists the collections that have runs here and that `edits` drop.
     pub fn list_dropped_collections(&self, edits: &Edits) -> BTreeSet<CollectionId> {
         let runs = self.batches.iter().flat_map(Batch::list_live_runs);

@@ -241,6 +241,7 @@ fn open_disk(
     let OpenedLog { log, groups, trust } = Log::open(&log_config).context("cannot open the log")?;
     let mut options = jovial_storage::Options::default();
     options.memory_limit_bytes = node.config.get_memory_share(4) as u64;
+    options.key_index_bytes = node.config.get_memory_limit_range().end() / 16;
     (options.cluster_id, options.node) = (identity.cluster_id, identity.node);
     let send_event = move |event: StorageEvent| {
         planes.send_input(PlaneKind::for_group(event.group()), Input::Storage(event));

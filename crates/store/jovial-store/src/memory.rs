@@ -47,7 +47,7 @@ pub fn get_memory_usage() -> Option<MemoryUsage> {
     *LATEST_USAGE.lock()
 }
 
-/// Returns the limit within `limit_range` that has room for `state_bytes` of collections and holds,
+/// Returns the limit within `limit_range` that has room for `state_bytes` of collections, holds and key indexes,
 /// for `buffer_scale` times the buffers, and for what has no budget. The logs give way only near the
 /// limit, so a node with memory to spare must not get there under an ordinary load.
 fn select_limit(limit_range: &RangeInclusive<u64>, state_bytes: u64, buffer_scale: u64) -> u64 {
@@ -131,8 +131,8 @@ pub async fn monitor_memory(node: Arc<Node>, engine: Arc<Engine>) {
         }
         if let Some(resident_bytes) = memory.read_bytes() {
             let scale = buffers.get_scale();
-            let limit_bytes =
-                select_limit(&limit_range, state_bytes.load(Ordering::Relaxed), scale);
+            let state_bytes = state_bytes.load(Ordering::Relaxed) + engine.get_key_index_bytes();
+            let limit_bytes = select_limit(&limit_range, state_bytes, scale);
             *LATEST_USAGE.lock() = Some(MemoryUsage { resident_bytes, limit_bytes });
             let percent = u8::try_from(100 * resident_bytes / limit_bytes).unwrap_or(u8::MAX);
             if std::mem::replace(&mut reported, (percent, scale)) != (percent, scale) {

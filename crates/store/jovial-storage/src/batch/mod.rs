@@ -3,16 +3,19 @@
 //! An owner has up to two runs in a file. Its *base* run has the sum of the updates at or below its
 //! since, at `Timestamp::MIN`. Its *history* run has the later updates.
 
-mod key_summary;
+mod key_index;
 mod section;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use jovial_types::{GroupId, Timestamp};
+use jovial_types::{CollectionId, GroupId, Timestamp};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::key_index::{KeyIndex, RangeLocation, SummaryBuilder};
 pub(crate) use self::section::{
     BlockReplacements, DamagedBlock, Section, SectionReader, SectionWriter,
 };
@@ -20,6 +23,7 @@ use crate::edits::Owner;
 use crate::error::Result;
 use crate::file_store::{FileId, FileStore, FileWriter, StoredFile};
 use crate::frame::{self, FrameHandle, Magic};
+use crate::prefetch::prefetch_value;
 use crate::update::{TimeBounds, View};
 
 const MAGIC: Magic = *b"JVLBATCH";
@@ -79,10 +83,13 @@ pub(crate) struct BatchLocation {
 }
 
 /// A drop makes a new instance for the same file, and earlier readers keep theirs.
+#[derive(Clone)]
 pub(crate) struct BatchFile {
     pub file: Arc<StoredFile>,
     /// Sorted by owner.
     pub runs: Arc<[Run]>,
+    /// The indexes of each collection's runs. A binary search would miss the CPU's cache ten times.
+    collection_runs: Arc<FxHashMap<CollectionId, Range<u32>>>,
     pub max_timestamp: Timestamp,
     /// The bytes of dropped runs, sorted and disjoint. They may be holes, so nothing verifies them.
     pub dropped_ranges: Vec<Range<u64>>,
@@ -106,8 +113,21 @@ impl BatchFile {
 
     fn new(file: Arc<StoredFile>, runs: Vec<Run>, directory: FrameHandle) -> Arc<Self> {
         let max_timestamp = runs.iter().map(|run| run.bounds.max).max().unwrap_or_default();
-        let (runs, (dropped_ranges, instance_counter)) = (runs.into(), Default::default());
-        Arc::new(Self { file, runs, max_timestamp, dropped_ranges, directory, instance_counter })
+        let mut collection_runs = FxHashMap::default();
+        for (index, run) in (0..).zip(&runs) {
+            if let Owner::Collection(collection) = run.owner {
+                collection_runs.entry(collection).or_insert(index..index).end += 1;
+            }
+        }
+        Arc::new(Self {
+            file,
+            runs: runs.into(),
+            collection_runs: collection_runs.into(),
+            max_timestamp,
+            dropped_ranges: Vec::new(),
+            directory,
+            instance_counter: Arc::default(),
+        })
     }
 
     /// Returns the file with the runs of `owners` dropped, which must include all that were before.
@@ -116,9 +136,7 @@ impl BatchFile {
         let Some(dropped_ranges) = ranges.filter(|ranges| *ranges != self.dropped_ranges) else {
             return self.clone();
         };
-        let (file, runs) = (self.file.clone(), self.runs.clone());
-        let instance_counter = self.instance_counter.clone();
-        Arc::new(Self { file, runs, dropped_ranges, instance_counter, ..**self })
+        Arc::new(Self { dropped_ranges, ..Self::clone(self) })
     }
 
     /// Returns the byte ranges of `owners`, with adjacent ones joined. Returns `None` unless the
@@ -191,8 +209,39 @@ impl BatchFile {
 
     /// Returns the indexes of the runs of `owner`.
     pub fn find_runs(&self, owner: Owner) -> Range<usize> {
+        if let Owner::Collection(collection) = owner {
+            let range = self.collection_runs.get(&collection);
+            return range.map_or(0..0, |range| range.start as usize..range.end as usize);
+        }
         let start = self.runs.partition_point(|run| run.owner < owner);
         start..start + self.runs[start..].iter().take_while(|run| run.owner == owner).count()
+    }
+
+    /// Starts to load the runs at `run_indexes`, and what `prefetch_summaries` needs.
+    pub fn prefetch_runs(&self, run_indexes: Range<usize>) {
+        prefetch_value(&self.runs[run_indexes.clone()]);
+        self.file.key_index.read().iter().for_each(|it| it.prefetch_offsets(run_indexes.clone()));
+    }
+
+    /// Starts to load what `locate_range` needs.
+    pub fn prefetch_summaries(&self, run_indexes: Range<usize>) {
+        if let Some(index) = &*self.file.key_index.read() {
+            run_indexes.for_each(|run_index| index.prefetch_summary(run_index));
+        }
+    }
+
+    /// Locates `start..end` in `by_key` of the run at `run_index`, if the key index has that run.
+    pub fn locate_range(
+        &self,
+        run_index: usize,
+        start: &[u8],
+        end: &[u8],
+    ) -> Option<RangeLocation> {
+        let index = self.file.key_index.read();
+        if index.is_none() {
+            self.file.unindexed_seek_count.fetch_add(1, Relaxed);
+        }
+        index.as_ref()?.locate_range(run_index, start, end)
     }
 }
 
@@ -200,20 +249,23 @@ impl BatchFile {
 pub(crate) struct BatchWriter {
     pub output: FileWriter,
     runs: Vec<Run>,
+    key_index: KeyIndex,
 }
 
 impl BatchWriter {
     pub fn create(store: &Arc<FileStore>, group: GroupId) -> Result<Self> {
         let mut output = store.create_file(group)?;
         output.append_frame(&frame::encode_header(&MAGIC))?;
-        Ok(Self { output, runs: Vec::new() })
+        let key_index = KeyIndex::new(store.tuning.get_file_index_bytes());
+        Ok(Self { output, runs: Vec::new(), key_index })
     }
 
-    /// Adds to the directory a run whose sections were written to `output`.
-    pub fn add_run(&mut self, run: Run) {
+    /// Adds to the directory a run whose sections were written to `output`, and clears its `summary`.
+    pub fn add_run(&mut self, run: Run, summary: &mut SummaryBuilder) {
         let previous = self.runs.last().map(|previous| previous.owner);
         assert!(previous <= Some(run.owner), "unsorted runs: {previous:?}, {:?}", run.owner);
         self.runs.push(run);
+        self.key_index.add_run(summary);
     }
 
     /// Syncs and returns the file, or deletes it if it has no runs.
@@ -223,6 +275,8 @@ impl BatchWriter {
         }
         let directory = postcard::to_stdvec(&self.runs).expect("runs are serializable");
         let directory = self.output.append_frame(&directory)?;
-        Ok(Some(BatchFile::new(self.output.finish()?, self.runs, directory)))
+        let file = self.output.finish()?;
+        *file.key_index.write() = Some(self.key_index.finish());
+        Ok(Some(BatchFile::new(file, self.runs, directory)))
     }
 }

@@ -13,14 +13,16 @@ use bytes::{Buf, BufMut, Bytes};
 use jovial_types::{KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::key_summary::{RangeLocation, locate_range, summarize_block};
+use super::key_index::SummaryBuilder;
 use crate::error::{Result, StorageError};
-use crate::file_store::{CacheKey, FileWriter, StoredFile};
+use crate::file_store::{FileWriter, StoredFile};
 use crate::frame::{self, FrameHandle, PREFIX_BYTES};
 use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
 /// A short range may end in the block after its first.
 const CACHED_BLOCKS_PER_SEEK: u8 = 2;
+/// The most that one system call reads of consecutive blocks.
+const MAX_READ_AHEAD_BYTES: u64 = 32 << 10;
 const KEY_PREFIX_BYTES: usize = 28;
 const INDEX_ENTRY_BYTES: usize = KEY_PREFIX_BYTES + 20;
 
@@ -79,9 +81,12 @@ pub(crate) struct SectionWriter {
     block: Vec<u8>,
     index: Vec<IndexEntry>,
     byte_count: u64,
+    /// Only a section with `View::Key` has one. `finish` leaves it to the caller.
+    pub summary: Option<SummaryBuilder>,
 }
 
 impl SectionWriter {
+    #[inline]
     pub fn push(&mut self, output: &mut FileWriter, update: &Update<'_>) -> Result<()> {
         update.encode(&mut self.block);
         if self.block.len() >= output.file.store.tuning.block_bytes {
@@ -96,6 +101,9 @@ impl SectionWriter {
         let key_prefix = get_prefix(first.resolve(&self.block).key);
         self.index.push(IndexEntry { timestamp: first.timestamp, key_prefix, block });
         self.byte_count += u64::from(block.length);
+        if let Some(summary) = &mut self.summary {
+            summary.add_block(block, &self.block, output.file.store.tuning.get_file_index_bytes());
+        }
         self.block.clear();
         Ok(())
     }
@@ -159,10 +167,14 @@ pub(crate) struct SectionReader {
     pub replacements: BlockReplacements,
     section: Section,
     next_block_index: usize,
+    /// The handle of that block, if it is known without the stored index.
+    next_handle: Option<FrameHandle>,
     /// The index page that was used last, and its position among the pages.
     page: Option<(usize, Bytes)>,
+    /// The offset and the unverified bytes of the blocks that were read together.
+    read_ahead: (u64, Bytes),
     /// How many more blocks are cached. Only those just after a seek are, so that a scan evicts nothing.
-    cached_block_count: u8,
+    pub cached_block_count: u8,
     /// A frame that is in neither the block cache nor the page cache fails with `Aborted`.
     pub is_cache_only: bool,
     /// The size of the blocks returned so far, which an invalid index could make exceed the section.
@@ -176,7 +188,9 @@ impl SectionReader {
             replacements: None,
             section,
             next_block_index: 0,
+            next_handle: None,
             page: None,
+            read_ahead: Default::default(),
             cached_block_count: 0,
             is_cache_only: false,
             read_bytes: 0,
@@ -207,37 +221,10 @@ impl SectionReader {
         Ok(())
     }
 
-    /// After a `seek` to `start` in key order, skips further rows below it, or all rows if none is in
-    /// `start..end`. Returns the updates that precede those of `read_next_block`.
-    pub fn narrow_to_range(&mut self, start: &[u8], end: &[u8]) -> Result<Bytes> {
-        let is_small = self.section.byte_count < self.file.store.tuning.block_bytes as u64 / 4;
-        if is_small || self.replacements.is_some() {
-            return Ok(Bytes::new());
-        }
-        let Some(handle) = self.locate_next_block()? else { return Ok(Bytes::new()) };
-        self.cached_block_count -= 1;
-        // A block that is read only for its summary would evict ten summaries.
-        let mut loaded_block = None;
-        let summary = self.file.find_or_load(CacheKey::KeySummary(handle.offset), || {
-            let summary = summarize_block(loaded_block.insert(self.read_frame(handle, false)?));
-            summary.ok_or_else(|| self.describe_corruption("malformed block"))
-        })?;
-        let is_absent = match locate_range(&summary, start, end) {
-            RangeLocation::From(offset) => {
-                let load_block = || loaded_block.map_or_else(|| self.read_frame(handle, false), Ok);
-                let block = self.file.find_or_load(CacheKey::Frame(handle.offset), load_block)?;
-                return Ok(block.slice(offset..));
-            }
-            RangeLocation::Absent => true,
-            RangeLocation::Later => {
-                self.next_block_index < self.section.block_count as usize
-                    && self.read_index_entry(self.next_block_index)?.key_prefix > get_prefix(end)
-            }
-        };
-        if is_absent {
-            self.skip_to_end();
-        }
-        Ok(Bytes::new())
+    /// Skips the blocks that precede the one with `block_index` and `handle`.
+    pub fn seek_to_block(&mut self, block_index: usize, handle: FrameHandle) {
+        (self.next_block_index, self.next_handle) = (block_index, Some(handle));
+        self.cached_block_count = CACHED_BLOCKS_PER_SEEK;
     }
 
     /// In time order, returns about the size of the blocks that start at `timestamp`.
@@ -310,9 +297,10 @@ impl SectionReader {
     }
 
     fn locate_next_block(&mut self) -> Result<Option<FrameHandle>> {
-        let handle = match self.section.block_count as usize {
-            block_count if self.next_block_index >= block_count => return Ok(None),
-            1 => self.section.root,
+        let handle = match (self.section.block_count as usize, self.next_handle.take()) {
+            (block_count, _) if self.next_block_index >= block_count => return Ok(None),
+            (_, Some(handle)) => handle,
+            (1, _) => self.section.root,
             _ => self.read_index_entry(self.next_block_index)?.block,
         };
         self.next_block_index += 1;
@@ -338,16 +326,57 @@ impl SectionReader {
         if uses_cache { self.file.read_cached_frame(handle) } else { self.file.read_frame(handle) }
     }
 
+    /// Returns the block at `handle`, which `locate_next_block` has just returned, from one read with
+    /// those after it. That read is at most as large as all before it, since a page may end anywhere.
+    /// Returns `None` if the block is to be read by itself, which then finds any damage.
+    fn read_ahead_from(&mut self, handle: FrameHandle) -> Option<Bytes> {
+        let (offset, bytes) = &self.read_ahead;
+        if handle.offset < *offset || handle.end() > offset + bytes.len() as u64 {
+            self.read_ahead = Default::default();
+            let max_end = handle.offset.checked_add(self.read_bytes.min(MAX_READ_AHEAD_BYTES))?;
+            let mut end = handle.end();
+            for block_index in self.next_block_index..self.section.block_count as usize {
+                match self.read_index_entry(block_index).ok()?.block {
+                    next if next.offset == end && next.end() <= max_end => end = next.end(),
+                    _ => break,
+                }
+            }
+            if end == handle.end() || end > i64::MAX as u64 {
+                return None;
+            }
+            let mut bytes = vec![0; (end - handle.offset) as usize];
+            self.file.read_at(&mut bytes, handle.offset).ok()?;
+            self.read_ahead = (handle.offset, bytes.into());
+        }
+        let (offset, bytes) = &self.read_ahead;
+        let frame = &bytes[(handle.offset - offset) as usize..][..handle.length as usize];
+        Some(bytes.slice_ref(frame::decode_frame(frame, self.file.salt, handle.offset)?))
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.read_ahead.1.len()
+    }
+
     pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
         while let Some(handle) = self.locate_next_block()? {
             let uses_cache = self.cached_block_count > 0;
             self.cached_block_count -= u8::from(uses_cache);
-            let block = self.read_block(handle, uses_cache)?;
+            let is_sequential = !uses_cache && !self.is_cache_only && self.replacements.is_none();
+            let block = match is_sequential.then(|| self.read_ahead_from(handle)).flatten() {
+                Some(block) => block,
+                None => self.read_block(handle, uses_cache)?,
+            };
             if !block.is_empty() || self.replacements.is_none() {
                 return Ok(Some(block));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the next stored block with its handle, bypassing the cache.
+    pub fn read_next_frame(&mut self) -> Result<Option<(FrameHandle, Bytes)>> {
+        let Some(handle) = self.locate_next_block()? else { return Ok(None) };
+        Ok(Some((handle, self.file.read_frame(handle)?)))
     }
 
     /// Reads a whole section in key order, and gives `on_progress` the size of each block. Fails if
@@ -439,5 +468,6 @@ impl SectionReader {
     /// Makes `read_next_block` return `None`.
     pub fn skip_to_end(&mut self) {
         self.next_block_index = self.section.block_count as usize;
+        self.read_ahead = Default::default();
     }
 }

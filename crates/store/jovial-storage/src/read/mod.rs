@@ -6,6 +6,8 @@ mod split;
 mod time_merge;
 mod updates;
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +16,7 @@ use jovial_types::{Error, ErrorKind, KeyRange, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::page::PageBuilder;
+use self::selection::is_in_shard;
 use self::split::read_split_keys;
 use self::updates::read_updates;
 use crate::edits::{Alias, Owner};
@@ -28,20 +31,20 @@ use crate::version::Version;
 
 /// The most memtable bytes that a cheap read sorts.
 const CHEAP_READ_BYTES: usize = 16 << 10;
-/// The most bytes that a read from memory sorts or seeks in, and the most that it passes over.
+/// The most bytes that a read from memory filters, sorts or seeks in, and the most that it merges.
 const CACHED_READ_BYTES: usize = 128 << 10;
 const CACHED_SCAN_BYTES: usize = 32 << 10;
 /// The scanned bytes that opening a source counts as, unless the next page must open it again.
 const SEEK_COST_BYTES: usize = 2 << 10;
+/// The same for a source that has no key in the range.
+const SKIP_COST_BYTES: usize = 256;
 
-#[derive(Clone)]
 struct PinnedCollection {
     sources: Vec<Source>,
     /// The owners whose runs in the pinned version are not in `sources` yet.
     aliases: Vec<Alias>,
 }
 
-#[derive(Clone)]
 struct PinnedData {
     /// In the order of their first targets.
     collections: Vec<PinnedCollection>,
@@ -108,28 +111,15 @@ impl PinnedRead {
 
     /// Returns the page of a short read of contents, if the memtables and the caches have it.
     /// That needs no disk access, and less time than handing the read to another thread.
-    pub fn find_cached_page(&self) -> Option<ReadPage> {
+    pub fn find_cached_page(&mut self) -> Option<ReadPage> {
         let Query { targets, updates_after, .. } = &self.query;
         let is_short =
             targets.len() * SEEK_COST_BYTES <= CACHED_SCAN_BYTES && !self.query.is_scan();
-        let mut data =
-            self.data.as_ref().ok().filter(|_| is_short && updates_after.is_none())?.clone();
-        let mut byte_count = 0;
-        for (_, index) in &data.targets {
-            let PinnedCollection { sources, aliases } = &mut data.collections[*index];
-            data.version.collect_runs(&std::mem::take(aliases), data.window, sources);
-            for source in sources {
-                source.is_cache_only = true;
-                byte_count += SEEK_COST_BYTES
-                    + source.count_unindexed_bytes(choose_view(source, self.timestamp));
-            }
-        }
-        if byte_count > CACHED_READ_BYTES {
-            return None;
-        }
+        let data = self.data.as_mut().ok().filter(|_| is_short && updates_after.is_none())?;
         let page = ReadPage::new(self.timestamp, &self.query);
         let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
-        page.max_scanned_bytes = page.max_scanned_bytes.min(byte_count + CACHED_SCAN_BYTES);
+        page.max_scanned_bytes = page.max_scanned_bytes.min(CACHED_SCAN_BYTES);
+        page.seek_budget_bytes = Some(CACHED_READ_BYTES);
         read_contents(data, &self.query, &mut page).ok()?;
         Some(page.finish()).filter(|page| page.next.is_none())
     }
@@ -139,7 +129,7 @@ impl PinnedRead {
     /// Fails with `unavailable` if the data cannot be read or fails a checksum, and with `invalid` if
     /// it cannot return a count.
     pub fn read_page(self) -> jovial_types::Result<ReadPage> {
-        let data = self.data?;
+        let mut data = self.data?;
         let generation = data.generation;
         let page = ReadPage::new(self.timestamp, &self.query);
         let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
@@ -147,7 +137,7 @@ impl PinnedRead {
             None if self.query.options.split_count > 0 => {
                 read_split_keys(data, &self.query, &mut page)
             }
-            None => read_contents(data, &self.query, &mut page),
+            None => read_contents(&mut data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),
         };
         result.map(|()| page.finish()).map_err(|error| {
@@ -230,19 +220,20 @@ fn clamp_start<'a>(start: Update<'a>, range: &'a KeyRange) -> Update<'a> {
     if start.key < key { Update { key, value: &[], ..start } } else { start }
 }
 
-/// The first page of a bounded `range` is probably a small part of each source, so it filters them
-/// by `is_selected`.
-fn narrow_sources(
-    sources: &[Source],
-    query: &Query,
-    range: &KeyRange,
+/// Returns the keys that the page filters its sources by. The first page of a bounded `range` is
+/// probably a small part of each.
+fn find_filter_range<'a>(query: &Query, range: &'a KeyRange) -> Option<Range<&'a [u8]>> {
+    Some(&range.start[..]..range.end.as_deref().filter(|_| query.cursor.is_none())?)
+}
+
+/// Returns `source`, or its part with the keys in `range` that satisfy `is_selected`, if any does.
+fn narrow_source<'a>(
+    source: &'a Source,
+    range: Option<Range<&[u8]>>,
     order: Order,
     is_selected: impl Fn(&[u8]) -> bool,
-) -> Vec<Source> {
-    if query.cursor.is_some() || range.end.is_none() {
-        return sources.to_vec();
-    }
-    sources.iter().filter_map(|source| source.narrow_to_keys(&is_selected, order)).collect()
+) -> Option<Cow<'a, Source>> {
+    range.map_or(Some(Cow::Borrowed(source)), |it| source.narrow_to_keys(it, is_selected, order))
 }
 
 /// Returns the view in key order with the fewest updates that has the contents at `timestamp`.
@@ -250,13 +241,50 @@ fn choose_view(source: &Source, timestamp: Timestamp) -> View {
     if source.bounds().max <= timestamp { View::Net } else { View::Key }
 }
 
-fn read_contents(mut data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
+/// Returns a merge of the updates of `sources` from `start` to the end of the target at `target_index`.
+fn open_target(
+    sources: &[Source],
+    (query, target_index): (&Query, u32),
+    start: Update<'_>,
+    timestamp: Timestamp,
+    page: &mut PageBuilder<'_>,
+) -> Result<Merge> {
+    let range = &query.targets[target_index as usize].range;
+    let (mut merge, filter_range) = (Merge::new(Order::Key), find_filter_range(query, range));
+    let is_cache_only = page.seek_budget_bytes.is_some();
+    for source in sources {
+        let is_filtered = is_cache_only && filter_range.is_some();
+        page.charge_seek(
+            SKIP_COST_BYTES + if is_filtered { source.count_filtered_bytes() } else { 0 },
+        )?;
+        let is_in_range = |key: &[u8]| range.contains(key);
+        let Some(source) = narrow_source(source, filter_range.clone(), Order::Key, is_in_range)
+        else {
+            continue;
+        };
+        let view = choose_view(&source, timestamp);
+        page.charge_seek(source.count_unindexed_bytes(view))?;
+        let cursor =
+            source.open_cursor_until(view, Some(start), range.end.as_deref(), is_cache_only)?;
+        if cursor.is_some() {
+            page.charge_seek(SEEK_COST_BYTES)?;
+            merge.add_input(cursor, target_index, range.end.clone());
+        }
+    }
+    Ok(merge)
+}
+
+fn read_contents(data: &mut PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
     let timestamp = data.window.max;
     let successor_value = get_successor_value(query);
-    for (target_index, collection_index) in data.targets {
+    for &(target_index, collection_index) in &data.targets {
         let PinnedCollection { sources, aliases } = &mut data.collections[collection_index];
-        data.version.collect_runs(&std::mem::take(aliases), data.window, sources);
         let target = &query.targets[target_index as usize];
+        if target.range.end.is_some() && !aliases.is_empty() {
+            data.version.prefetch_runs(target.collection);
+        }
+        sources.reserve(2 * data.version.batches.len() * aliases.len().min(1));
+        data.version.collect_runs(&std::mem::take(aliases), data.window, sources);
         let cursor = query.cursor.as_ref().filter(|cursor| cursor.target_index == target_index);
         let start = cursor.map_or_else(Update::default, |cursor| Update {
             key: &cursor.key,
@@ -264,27 +292,27 @@ fn read_contents(mut data: PinnedData, query: &Query, page: &mut PageBuilder<'_>
             ..Update::default()
         });
         let start = clamp_start(start, &target.range);
-        let mut merge = Merge::new(Order::Key);
-        let source_count = sources.len();
-        let is_in_range = |key: &[u8]| target.range.contains(key);
-        for source in narrow_sources(sources, query, &target.range, Order::Key, is_in_range) {
-            let (view, end_key) = (choose_view(&source, timestamp), target.range.end.as_deref());
-            let cursor = source.open_cursor_until(view, Some(start), end_key)?;
-            merge.add_input(cursor, target_index, target.range.end.clone());
-        }
+        let mut merge = open_target(sources, (query, target_index), start, timestamp, page)?;
         let is_last_target = target_index as usize + 1 == query.targets.len();
+        if target.range.end.is_none() && target.shard.is_none() {
+            page.expected_bytes = sources.iter().map(Source::row_bytes).sum::<u64>() as usize;
+        }
         while let Some(sum) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
             page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
             let update = Update { timestamp, ..merge.update() };
-            if sum != 0 {
-                page.add_update(target_index, target, &update, sum)?;
+            if sum != 0 && is_in_shard(target, update.key) {
+                page.add_selected_update(target_index, target, &update, sum)?;
             }
             if page.is_full() && !(is_last_target && merge.peek_timestamp().is_none()) {
                 page.set_cursor(target_index, &update);
                 return Ok(());
             }
         }
-        page.scanned_bytes += source_count * SEEK_COST_BYTES;
+        let seek_bytes = sources.len() * SEEK_COST_BYTES;
+        page.scanned_bytes += seek_bytes;
+        // A read from memory has its own budget for seeks.
+        page.max_scanned_bytes =
+            page.tuning.page_scan_bytes.min(page.max_scanned_bytes + seek_bytes);
     }
     Ok(())
 }

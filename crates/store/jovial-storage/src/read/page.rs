@@ -18,9 +18,13 @@ pub(super) struct PageBuilder<'a> {
     /// The target index, the timestamp and the rows of the last chunk.
     chunk: Option<(u32, Timestamp, RowsBuilder)>,
     byte_count: usize,
+    /// About the most bytes of the next chunk, if they are known. Growing its buffer would copy them.
+    pub expected_bytes: usize,
     pub scanned_bytes: usize,
     /// The `scanned_bytes` at which the page ends.
     pub max_scanned_bytes: usize,
+    /// If the page must come from memory, the bytes that it may still filter, sort or seek in.
+    pub seek_budget_bytes: Option<usize>,
     can_split_counts: bool,
 }
 
@@ -31,10 +35,21 @@ impl<'a> PageBuilder<'a> {
             page,
             chunk: None,
             byte_count: 0,
+            expected_bytes: 0,
             scanned_bytes: 0,
             max_scanned_bytes: tuning.page_scan_bytes,
+            seek_budget_bytes: None,
             can_split_counts,
         }
+    }
+
+    /// Fails with `Aborted` if `byte_count` exceeds the rest of `seek_budget_bytes`.
+    pub fn charge_seek(&mut self, byte_count: usize) -> Result<()> {
+        if let Some(budget_bytes) = &mut self.seek_budget_bytes {
+            let remaining_bytes = budget_bytes.checked_sub(byte_count);
+            *budget_bytes = remaining_bytes.ok_or(StorageError::Aborted(String::new()))?;
+        }
+        Ok(())
     }
 
     pub fn add_update(
@@ -47,6 +62,18 @@ impl<'a> PageBuilder<'a> {
         if !is_selected(target, update.key) {
             return Ok(());
         }
+        self.add_selected_update(target_index, target, update, sum)
+    }
+
+    /// Like `add_update`, for a key that `target` selects.
+    #[inline]
+    pub fn add_selected_update(
+        &mut self,
+        target_index: u32,
+        target: &ReadTarget,
+        update: &Update<'_>,
+        sum: i128,
+    ) -> Result<()> {
         if i64::try_from(sum).is_err() {
             self.check_split(target, update, sum)?;
         }
@@ -62,8 +89,12 @@ impl<'a> PageBuilder<'a> {
             self.finish_chunk();
             self.byte_count += CHUNK_OVERHEAD_BYTES;
         }
-        let (_, _, rows) =
-            self.chunk.get_or_insert_with(|| (position.0, position.1, RowsBuilder::default()));
+        let (_, _, rows) = self.chunk.get_or_insert_with(|| {
+            let (mut rows, page_bytes) = (RowsBuilder::default(), self.tuning.page_bytes);
+            let free_bytes = (page_bytes + page_bytes / 16).saturating_sub(self.byte_count);
+            rows.reserve(0, std::mem::take(&mut self.expected_bytes).min(free_bytes));
+            (position.0, position.1, rows)
+        });
         for diff in split_sum(sum) {
             rows.push(update.key, update.value, diff);
             self.byte_count += update.byte_count();

@@ -4,8 +4,12 @@ use jovial_proto::read::ReadTarget;
 use jovial_types::KeyRange;
 
 pub(super) fn is_selected(target: &ReadTarget, key: &[u8]) -> bool {
-    target.range.contains(key)
-        && target.shard.is_none_or(|(index, count)| compute_shard_index(key, count) == index)
+    target.range.contains(key) && is_in_shard(target, key)
+}
+
+#[inline]
+pub(super) fn is_in_shard(target: &ReadTarget, key: &[u8]) -> bool {
+    target.shard.is_none_or(|(index, count)| compute_shard_index(key, count) == index)
 }
 
 fn compute_shard_index(key: &[u8], shard_count: u32) -> u32 {

@@ -13,7 +13,9 @@ use jovial_types::{KeyRange, Timestamp};
 use super::page::PageBuilder;
 use super::selection::TargetIndex;
 use super::time_merge::{MergeSource, TimeMerge};
-use super::{PinnedData, SEEK_COST_BYTES, clamp_start, get_successor_value, narrow_sources};
+use super::{
+    PinnedData, SEEK_COST_BYTES, clamp_start, find_filter_range, get_successor_value, narrow_source,
+};
 use crate::error::Result;
 use crate::merge::Merge;
 use crate::options::Tuning;
@@ -70,12 +72,18 @@ impl UpdateRead<'_> {
         let mut sources = Vec::new();
         for (index, (collection, range)) in self.data.collections.iter().zip(ranges).enumerate() {
             let is_selected = |key: &[u8]| is_selected(index, key);
-            let narrowed =
-                narrow_sources(&collection.sources, self.query, range, Order::Time, is_selected);
+            let narrowed = collection.sources.iter().filter_map(|source| {
+                narrow_source(
+                    source,
+                    find_filter_range(self.query, range),
+                    Order::Time,
+                    is_selected,
+                )
+            });
             let collection_index = index as u32;
-            sources.extend(narrowed.into_iter().map(|source| MergeSource {
+            sources.extend(narrowed.map(|source| MergeSource {
                 collection_index,
-                source,
+                source: source.into_owned(),
                 range,
             }));
         }

@@ -91,6 +91,10 @@ impl TestEngine {
         }
     }
 
+    pub fn maintain_key_indexes(&self) {
+        crate::indexing::maintain_key_indexes(&self.engine.shared, || true);
+    }
+
     pub fn run_scrub(&self) -> Result<()> {
         let shared = &self.engine.shared;
         crate::scrub::scrub_group(shared, &shared.get_group(GROUP), || true)
@@ -142,6 +146,7 @@ impl TestEngine {
                 }
             }
             self.run_flushes();
+            self.maintain_key_indexes();
             crate::holes::reclaim_dropped_space(&self.engine.shared, || {});
         }
     }

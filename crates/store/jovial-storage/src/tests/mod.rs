@@ -11,6 +11,8 @@ mod faults;
 pub mod fuzzing;
 mod harness;
 #[cfg(test)]
+mod key_indexes;
+#[cfg(test)]
 mod live_size;
 mod model;
 #[cfg(test)]

@@ -200,25 +200,3 @@ fn read_short_range_from_memory_once_its_blocks_are_cached() {
     let page = pin_read(4000, 4040).find_cached_page();
     assert_eq!(page, Some(pin_read(4000, 4040).read_page().unwrap()));
 }
-
-#[test]
-fn load_no_block_that_lacks_the_range() {
-    let tuning = Tuning { cache_bytes: 1 << 20, ..get_default_tuning() };
-    let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
-    node.write_keys((0..20_000).map(|index| 10 * index), 1, 1);
-    node.write_checkpoint(1);
-    let count_rows = |start: u32, end: u32| {
-        let [start, end] = [start, end].map(|key| key.to_be_bytes().to_vec().into());
-        let mut query = query_table(TABLE);
-        query.targets[0].range = KeyRange { start, end: Some(end) };
-        node.read(1, &query).unwrap().len()
-    };
-    // The cache has room for half of the blocks, and for all their summaries.
-    let [first_bytes, .., last_bytes] = [(); 4].map(|()| {
-        let earlier_bytes = node.disk.lock().read_bytes;
-        assert!((0..200_000).step_by(500).all(|key| count_rows(key + 1, key + 9) == 0));
-        node.disk.lock().read_bytes - earlier_bytes
-    });
-    assert!(last_bytes < first_bytes / 10, "first_bytes={first_bytes}, last_bytes={last_bytes}");
-    assert!((1..199_000).step_by(97).all(|key| count_rows(key, key + 30) == 3));
-}

@@ -53,6 +53,7 @@ impl Simulation {
             page_bytes: choose_size(&[1, 200, 1 << 20]),
             page_scan_bytes: choose_size(&[1, 300, 20_000, 1 << 20]),
             snapshot_chunk_bytes: choose_size(&[5, 300, 1 << 20]) as u64,
+            key_index_bytes: [1 << 20, 1 << 20, 2000, 0][seed as usize % 4],
             ..get_default_tuning()
         };
         Self {
@@ -171,7 +172,7 @@ impl Simulation {
     }
 
     fn finish_pinned_reads(&mut self) {
-        for (read, expected) in self.pinned_reads.drain(..) {
+        for (mut read, expected) in self.pinned_reads.drain(..) {
             let (is_cheap, read_bytes) = (read.is_cheap(), self.node.disk.lock().read_bytes);
             self.node.disk.lock().has_page_cache ^= true;
             let cached_page = read.find_cached_page();
@@ -308,7 +309,10 @@ impl Simulation {
                 self.compactions.extend(compaction);
             }
             355..370 => self.run_compaction(),
-            370..380 => self.node.delete_obsolete_files(),
+            370..380 => {
+                self.node.delete_obsolete_files();
+                self.node.maintain_key_indexes();
+            }
             380..385 => {
                 let operation_count = self.random.random_range(0..12);
                 self.node.disk.lock().operations_until_failure = Some(operation_count);
