@@ -140,3 +140,23 @@ It gains a quarter of a millisecond. Part of the half core only moves to the ker
   calls for both files needs a second thread or two flushes in sequence. The tests would first need a faulty block device.
 - The default seccomp profiles of containers may refuse `io_uring`, and the fallback costs more than the present design.
 - Linux's older asynchronous I/O needs no such permission, but a process that has used it closes its sockets 59 to 79 ms after a `SIGKILL`, against 0.4. That would triple the failover.
+
+## One thread under pressure
+
+Twelve nodes on four cores spend a sixth of their CPU time in the log's two threads, mostly on context switches: each file waits for its data, its inode and a flush,
+and the threads wake each other. So while the batch policy spaces the rounds, the log's thread writes the copy itself, starts its writeback with `sync_file_range`, and
+syncs the record and then the copy. Each file still gets its own write and its own `fdatasync`, and both are in flight together, so a power loss leaves the same states.
+
+Records of 12 KiB, 5 ms apart, took turns in one process on two cores of a machine with a load average of 115. Medians of 300:
+
+| Method | Latency, µs | CPU time, µs | Context switches |
+|---|---|---|---|
+| Two threads | 2,835 | 588 | 7.1 |
+| Two threads with `O_DIRECT` | 2,835 | 548 | 7.0 |
+| One thread (chosen under pressure) | 2,935 | 354 | 3.7 |
+| One thread with `O_DIRECT` | 2,523 | 351 | 4.6 |
+| The record, and then a watermark without a copy | 3,306 | 461 | 5.4 |
+| One file, for comparison | 745 | 282 | 2.7 |
+
+On an idle machine one thread is 110 µs slower, by the earlier table, so two remain there. Three nodes on one core, in two pairs of simultaneous runs, made 13% and 26% more
+writes of the log for 41 and 43 millicores a node, against 44 in both threads before. A record above 31,500 bytes has no copy, and gains nothing.

@@ -48,6 +48,7 @@ use crate::record::{ALIGNMENT_BYTES, FileKey, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
 use crate::scrubber::{DEFAULT_SCRUB_INTERVAL, Scrubber};
 use crate::segment::Segment;
+pub use crate::tail_copy::SyncMode;
 use crate::tail_copy::{CopyWriter, MAX_COPY_BYTES, SECTOR_BYTES};
 use crate::watermark::{CopyLocation, Watermark};
 
@@ -115,6 +116,7 @@ pub struct Log {
     last_header: Header,
     /// `None` during the first record, and if the disk had no space for copies at the start.
     copy_writer: Option<CopyWriter>,
+    sync_mode: SyncMode,
     scrubber: Scrubber,
     /// The full segments that are still needed, the oldest first.
     sealed: VecDeque<Segment>,
@@ -177,6 +179,7 @@ impl Log {
             watermark,
             last_header: Header::default(),
             copy_writer: None,
+            sync_mode: SyncMode::TwoThreads,
             scrubber: scrubber.with_path("start the scrubber of", directory)?,
             sealed: recovered.live_segments,
             // A new segment, so that nothing is ever appended after a torn record.
@@ -210,6 +213,11 @@ impl Log {
     /// Returns a random number that is drawn again at each start without [`Trust::Trusted`].
     pub fn identity(&self) -> u64 {
         self.synced.identity
+    }
+
+    /// Sets the mode of later writes, which is [`SyncMode::TwoThreads`] at first.
+    pub fn set_sync_mode(&mut self, mode: SyncMode) {
+        self.sync_mode = mode;
     }
 
     /// Writes `commands` as one record, then updates the sync marker and the watermark. After an
@@ -354,7 +362,7 @@ impl Log {
         if let Some(writer) = &mut copy_writer {
             let location =
                 CopyLocation { key: *key, offset: offset as u32, byte_count: record_bytes as u32 };
-            writer.begin_write(self.last_header, location, &bytes[..record_bytes]);
+            writer.begin_write(self.last_header, location, &bytes[..record_bytes], self.sync_mode);
         }
         let written = file.write_all_at(bytes, offset as u64).with_path("write", path);
         let synced = written.and_then(|()| file.sync_data().with_path("sync", path));

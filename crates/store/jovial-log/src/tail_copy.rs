@@ -23,10 +23,12 @@ mod tests;
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use bytes::{Buf, BufMut};
+use nix::libc;
 
 use crate::LogConfig;
 use crate::error::{IoContext, LogError};
@@ -39,6 +41,16 @@ const SECTOR_DATA_BYTES: usize = SECTOR_BYTES - 12;
 /// disk's bandwidth where that limits the throughput.
 const SECTOR_COUNT: usize = 63;
 pub const MAX_COPY_BYTES: usize = SECTOR_COUNT * SECTOR_DATA_BYTES;
+
+/// Who syncs a record's copy. Both files are written at the same time, and each is synced, in either mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncMode {
+    /// Another thread does, while the caller syncs the record.
+    TwoThreads,
+    /// The caller does, after the record. That waits for one more flush of the disk's cache, and takes about
+    /// half the context switches. See journal/write-ahead-log.md.
+    OneThread,
+}
 
 /// What the copy of a record shows.
 #[derive(Debug, PartialEq, Eq)]
@@ -80,17 +92,26 @@ pub fn read_copy(config: &LogConfig, sequence: u64, byte_count: usize) -> TailCo
     record.get(..byte_count).map_or(TailCopy::Lost, |record| TailCopy::Complete(record.to_vec()))
 }
 
-/// Writes and syncs copies on a thread of its own, which ends when this is dropped.
+/// Writes and syncs copies, on the caller's thread or on one of its own, which ends when this is dropped.
 pub struct CopyWriter {
     key: FileKey,
+    file: File,
     /// The latest copy, from the start of the file.
     buffer: Vec<u8>,
+    /// The result of the unfinished copy's write, if the caller's thread has made it.
+    inline_write: Option<io::Result<()>>,
     requests: SyncSender<Vec<u8>>,
     results: Receiver<(Vec<u8>, io::Result<()>)>,
 }
 
 fn write_durably(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
     file.write_all_at(bytes, offset as u64).and_then(|()| file.sync_data())
+}
+
+/// Passes the dirty pages of `file` to the disk, without waiting. Its next sync reports any error.
+fn start_writeback(file: &File) {
+    // SAFETY: the call takes no pointer, and `file` keeps its descriptor open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 impl CopyWriter {
@@ -100,22 +121,29 @@ impl CopyWriter {
         let (Watermark { file, path, key }, mut buffer) = (watermark, vec![0; SECTOR_BYTES]);
         (0..SECTOR_COUNT).for_each(|_| append_sector(&mut buffer, *key, 0, &[]));
         write_durably(file, &buffer[SECTOR_BYTES..], SECTOR_BYTES).with_path("allocate", path)?;
-        let file = file.try_clone().with_path("open", path)?;
+        let clone_file = || file.try_clone().with_path("open", path);
+        let (file, thread_file) = (clone_file()?, clone_file()?);
         let (requests, request_receiver) = sync_channel::<Vec<u8>>(1);
         let (result_sender, results) = sync_channel(1);
         let write_copies = move || {
             for buffer in request_receiver {
-                let result = write_durably(&file, &buffer, 0);
+                let result = write_durably(&thread_file, &buffer, 0);
                 let _ = result_sender.send((buffer, result));
             }
         };
         let thread = std::thread::Builder::new().name("log-copy".into()).spawn(write_copies);
         thread.with_path("start the writer of", path)?;
-        Ok(Self { key: *key, buffer, requests, results })
+        Ok(Self { key: *key, file, buffer, inline_write: None, requests, results })
     }
 
     /// Starts to store `record`, which follows the synced record with the header `previous`.
-    pub fn begin_write(&mut self, previous: Header, location: CopyLocation, record: &[u8]) {
+    pub fn begin_write(
+        &mut self,
+        previous: Header,
+        location: CopyLocation,
+        record: &[u8],
+        mode: SyncMode,
+    ) {
         let mut buffer = std::mem::take(&mut self.buffer);
         buffer.clear();
         encode_watermark(&mut buffer, self.key, previous, Some(location));
@@ -123,11 +151,23 @@ impl CopyWriter {
         for data in record.chunks(SECTOR_DATA_BYTES) {
             append_sector(&mut buffer, self.key, previous.sequence + 1, data);
         }
-        self.requests.send(buffer).expect("the thread ends only after its writer");
+        match mode {
+            SyncMode::TwoThreads => {
+                self.requests.send(buffer).expect("the thread ends only after its writer")
+            }
+            SyncMode::OneThread => {
+                self.inline_write = Some(self.file.write_all_at(&buffer, 0));
+                start_writeback(&self.file);
+                self.buffer = buffer;
+            }
+        }
     }
 
     /// Waits until the copy of `begin_write` is synced.
     pub fn finish_write(&mut self) -> io::Result<()> {
+        if let Some(result) = self.inline_write.take() {
+            return result.and_then(|()| self.file.sync_data());
+        }
         let (buffer, result) = self.results.recv().expect("the thread answers each request");
         self.buffer = buffer;
         result

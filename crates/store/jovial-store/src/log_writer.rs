@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use jovial_core::replica::LogCommand;
 use jovial_core::{Input, PlaneKind};
 use jovial_link::MIN_PAUSE;
-use jovial_log::{Log, LogError};
+use jovial_log::{Log, LogError, SyncMode};
 
 use crate::batching::Batching;
 use crate::counters::Counters;
@@ -52,6 +52,10 @@ pub fn run_log_writer(
         if batch.is_empty() && !is_erasing {
             continue;
         }
+        log.set_sync_mode(match batching.get_policy().round_interval.is_zero() {
+            true => SyncMode::TwoThreads,
+            false => SyncMode::OneThread,
+        });
         let started_at = Instant::now();
         if let Err(error) = log.write(&batch) {
             return error;

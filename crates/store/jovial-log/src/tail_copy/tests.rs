@@ -62,6 +62,7 @@ impl Fixture {
         let state = ReplicaState { trust: Trust::Trusted, ..ReplicaState::default() };
         let writes = vec![GroupWrite { group: GROUP, is_reset: false, entries, state }];
         let log = self.log.as_mut().unwrap();
+        log.set_sync_mode([SyncMode::TwoThreads, SyncMode::OneThread][self.entry_count % 2]);
         let (previous_path, offset) = (log.current.file.path.clone(), log.current.end_offset);
         log.write(&[LogCommand { plane: PlaneKind::Data, sequence: 0, writes }]).unwrap();
         let segment = log.current.file.path.clone();
@@ -248,4 +249,16 @@ fn fail_a_write_whose_copy_is_not_synced() {
     let log = fixture.log.as_mut().unwrap();
     log.copy_writer.as_mut().unwrap().results = results;
     assert!(matches!(log.write(&[]), Err(LogError::Io { action: "sync", .. })));
+}
+
+#[test]
+fn fail_a_write_whose_copy_the_calling_thread_cannot_sync() {
+    let mut fixture = Fixture::new();
+    let log = fixture.log.as_mut().unwrap();
+    // This device accepts every write, and refuses every sync.
+    log.copy_writer.as_mut().unwrap().file = File::options().write(true).open("/dev/null").unwrap();
+    log.write(&[]).unwrap();
+    log.set_sync_mode(SyncMode::OneThread);
+    let result = log.write(&[]);
+    assert!(matches!(result, Err(LogError::Io { action: "sync", .. })), "{result:?}");
 }
