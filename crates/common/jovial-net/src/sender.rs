@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
-use crate::buffer_size::BufferSize;
+use crate::buffer_size::{BufferSize, allocate_send_buffer};
 use crate::frame::encode_frame;
 use crate::stream::WriteHalf;
 
@@ -93,7 +93,7 @@ impl FrameSender {
             return Err(io::Error::new(io::ErrorKind::BrokenPipe, "connection closed"));
         }
         if state.buffer.capacity() == 0 {
-            state.buffer = BytesMut::with_capacity(state.buffer_size.get());
+            state.buffer = allocate_send_buffer(state.buffer_size.get());
         }
         let frame_index = state.next_frame_index;
         let frame_bytes =
