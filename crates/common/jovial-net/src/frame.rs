@@ -111,6 +111,32 @@ impl Header {
         payload: &[u8],
         upgrade: Option<&Converter>,
     ) -> io::Result<T> {
+        self.decode_with(payload, upgrade, |payload| {
+            let (decoded_bytes, limit) = (Cell::new(0), self.max_decoded_bytes);
+            let input =
+                BoundedInput { input: Slice::new(payload), decoded_bytes: &decoded_bytes, limit };
+            deserialize_whole(input).map_err(|reason| match decoded_bytes.get() > limit {
+                true => format!("it has too many elements: max_decoded_bytes={limit}"),
+                false => reason,
+            })
+        })
+    }
+
+    /// Like [`Self::decode_payload`], without the bound on memory, which is checked for each byte.
+    pub fn decode_unbounded_payload<T: DeserializeOwned>(
+        &self,
+        payload: &[u8],
+        upgrade: Option<&Converter>,
+    ) -> io::Result<T> {
+        self.decode_with(payload, upgrade, |payload| deserialize_whole(Slice::new(payload)))
+    }
+
+    fn decode_with<T>(
+        &self,
+        payload: &[u8],
+        upgrade: Option<&Converter>,
+        deserialize: impl FnOnce(&[u8]) -> Result<T, String>,
+    ) -> io::Result<T> {
         verify_checksum("payload", payload, self.payload_checksum)?;
         let describe = |reason: &dyn std::fmt::Display| {
             let frame_bytes = self.payload_bytes;
@@ -118,21 +144,19 @@ impl Header {
         };
         let converted = upgrade.map(|converter| converter.convert(payload)).transpose();
         let converted = converted.map_err(|error| describe(&error))?;
-        let payload = converted.as_deref().unwrap_or(payload);
-        let (decoded_bytes, limit) = (Cell::new(0), self.max_decoded_bytes);
-        let input =
-            BoundedInput { input: Slice::new(payload), decoded_bytes: &decoded_bytes, limit };
-        let mut deserializer = postcard::Deserializer::from_flavor(input);
-        let result = T::deserialize(&mut deserializer);
-        let reason = match result.and_then(|frame| Ok((frame, deserializer.finalize()?))) {
-            Ok((frame, [])) => return Ok(frame),
-            Ok((_, rest)) => format!("{} trailing bytes", rest.len()),
-            Err(_) if decoded_bytes.get() > limit => {
-                format!("it has too many elements: max_decoded_bytes={limit}")
-            }
-            Err(error) => error.to_string(),
-        };
-        Err(describe(&reason))
+        deserialize(converted.as_deref().unwrap_or(payload)).map_err(|reason| describe(&reason))
+    }
+}
+
+/// Fails with the reason unless `input` has exactly one value.
+fn deserialize_whole<'de, T: DeserializeOwned>(
+    input: impl Flavor<'de, Remainder = &'de [u8]>,
+) -> Result<T, String> {
+    let mut deserializer = postcard::Deserializer::from_flavor(input);
+    let value = T::deserialize(&mut deserializer).map_err(|error| error.to_string())?;
+    match deserializer.finalize().map_err(|error| error.to_string())? {
+        [] => Ok(value),
+        rest => Err(format!("{} trailing bytes", rest.len())),
     }
 }
 

@@ -59,10 +59,22 @@ impl FrameReader {
 
     /// Returns the next frame if all of it is buffered.
     pub fn take_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        self.take_frame(Header::decode_payload)
+    }
+
+    /// Like [`Self::take_buffered`], but faster, for a sender whose frames may take any amount of memory.
+    pub fn take_buffered_unbounded<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        self.take_frame(Header::decode_unbounded_payload)
+    }
+
+    fn take_frame<T>(
+        &mut self,
+        decode: impl FnOnce(&Header, &[u8], Option<&Converter>) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
         let Some(header) = self.parse_header()? else { return Ok(None) };
         let frame_bytes = HEADER_BYTES + header.payload_bytes;
         let Some(payload) = self.buffer.get(HEADER_BYTES..frame_bytes) else { return Ok(None) };
-        let frame = header.decode_payload(payload, self.upgrade)?;
+        let frame = decode(&header, payload, self.upgrade)?;
         self.next_frame_index = self.next_frame_index.wrapping_add(1);
         self.last_frame_bytes = frame_bytes;
         self.buffer.advance(self.last_frame_bytes);

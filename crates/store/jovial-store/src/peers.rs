@@ -284,7 +284,7 @@ async fn receive_messages(
                     report_silence(false);
                 }
                 let mut has_message = false;
-                while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
+                while let Some(frame) = reader.take_buffered_unbounded::<PeerFrame>()? {
                     has_message |= frame.is_some();
                     if let Some((plane, mut message)) = frame {
                         if plane == PlaneKind::Data {
