@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use jovial_proto::control::{CollectionEntry, TenantEntry, TenantState, Topology};
 use jovial_types::{CollectionId, GroupId, TenantId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::ErasureMark;
@@ -72,6 +73,8 @@ pub struct CatalogView {
     erasure: Option<ErasureMark>,
     scoped_sinces: Option<Arc<ScopedSinces>>,
     collections: BTreeMap<CollectionId, CollectionEntry>,
+    /// For each of `collections`. Every request needs one, and a search of that tree misses the cache several times.
+    collection_tenants: FxHashMap<CollectionId, TenantId>,
     /// The collections that are neither dropped nor hidden.
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
     /// The hidden collections that are not dropped.
@@ -157,6 +160,11 @@ impl CatalogView {
     /// Also returns a dropped collection, until it is removed.
     pub fn get_collection(&self, collection: CollectionId) -> Option<&CollectionEntry> {
         self.collections.get(&collection)
+    }
+
+    /// Returns the tenant of what [`Self::get_collection`] returns.
+    pub fn get_collection_tenant(&self, collection: CollectionId) -> Option<TenantId> {
+        self.collection_tenants.get(&collection).copied()
     }
 
     /// Returns the collection named `TENANT/NAME`. A dropped or hidden one has no name.
@@ -380,6 +388,7 @@ impl CatalogView {
 
     /// Adds `entry` to the counts and to the small indexes.
     fn count_entry(&mut self, entry: &CollectionEntry) {
+        self.collection_tenants.insert(entry.id, entry.tenant);
         let size = self.tenant_sizes.entry(entry.tenant).or_default();
         size.entry_count += 1;
         size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
@@ -399,6 +408,7 @@ impl CatalogView {
 
     fn remove_collection(&mut self, collection: CollectionId) {
         let Some(entry) = self.collections.remove(&collection) else { return };
+        self.collection_tenants.remove(&collection);
         self.moving_collections.remove(&collection);
         self.kept_copies.remove(&collection);
         if let Some(name) = entry.get_pending_name() {

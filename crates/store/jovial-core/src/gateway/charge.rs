@@ -57,8 +57,8 @@ impl Charge {
 }
 
 fn get_tenant_key(catalog: &CatalogView, collection: Option<CollectionId>) -> u64 {
-    let entry = collection.and_then(|collection| catalog.get_collection(collection));
-    entry.map_or(u64::MAX, |entry| entry.tenant.0.into())
+    let tenant = collection.and_then(|collection| catalog.get_collection_tenant(collection));
+    tenant.map_or(u64::MAX, |tenant| tenant.0.into())
 }
 
 /// Returns the charge for `request`, which takes `request_bytes`, or `None` if it is free. A

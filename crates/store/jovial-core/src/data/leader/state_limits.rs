@@ -40,7 +40,7 @@ struct Limit {
 impl Usage {
     fn add(&mut self, catalog: &CatalogView, amounts: impl Iterator<Item = (CollectionId, usize)>) {
         for (collection, amount) in amounts {
-            *self.by_tenant.entry(find_tenant(catalog, collection)).or_default() += amount;
+            *self.by_tenant.entry(catalog.get_collection_tenant(collection)).or_default() += amount;
             self.total += amount;
         }
     }
@@ -88,10 +88,6 @@ impl Usage {
     }
 }
 
-fn find_tenant(catalog: &CatalogView, collection: CollectionId) -> Option<TenantId> {
-    catalog.get_collection(collection).map(|entry| entry.tenant)
-}
-
 /// Counts for each tenant, because a session has one lease for all of them.
 fn admit_stage(
     partition: &Partition,
@@ -102,9 +98,10 @@ fn admit_stage(
     if partition.has_stage(stage) || partition.count_stages(stage.lease) < MAX_LEASE_STAGES {
         return Ok(());
     }
-    let tenant = find_tenant(catalog, collection);
+    let tenant = catalog.get_collection_tenant(collection);
     let staged = partition.iter_staged_collections(stage.lease);
-    let stage_count = staged.filter(|other| find_tenant(catalog, *other) == tenant).count();
+    let stage_count =
+        staged.filter(|other| catalog.get_collection_tenant(*other) == tenant).count();
     if stage_count < MAX_LEASE_STAGES {
         return Ok(());
     }
