@@ -16,6 +16,8 @@ const SWEEP_COLLECTION_COUNT: usize = 256;
 /// A batch searches each hold set for each collection. This many searches take a few milliseconds if
 /// they miss the CPU's cache.
 const BATCH_SEARCH_COUNT: usize = 65_536;
+/// A batch may instead scan all holds, whatever its size. This many take as long as those searches.
+const BATCH_SCANNED_HOLD_COUNT: usize = 2 * BATCH_SEARCH_COUNT;
 const MAX_BATCH_COLLECTION_COUNT: usize = 2048;
 /// A watch's replica asks for all sinces after each round. One request may be late or lost.
 const WATCHED_ROUND_COUNT: u8 = 2;
@@ -52,8 +54,11 @@ impl CompactionRounds {
         self.sweep_index = (self.sweep_index + sweep_count) % total_count.max(1);
         round.sort_by(|left, right| right.cmp(left));
         round.dedup();
-        self.batch_size = (BATCH_SEARCH_COUNT / partition.hold_set_count().max(1))
-            .clamp(1, MAX_BATCH_COLLECTION_COUNT);
+        self.batch_size = match partition.count_all_holds() {
+            ..=BATCH_SCANNED_HOLD_COUNT => MAX_BATCH_COLLECTION_COUNT,
+            _ => (BATCH_SEARCH_COUNT / partition.hold_set_count())
+                .clamp(1, MAX_BATCH_COLLECTION_COUNT),
+        };
         (self.remaining, self.has_proposed_batch) = (Some(round), false);
     }
 
@@ -233,6 +238,24 @@ mod tests {
         // The most lagging collection of a batch stays in the rounds.
         fixture.run_round();
         assert!(fixture.partition.get_compaction_lag() > Duration::from_micros(200));
+    }
+
+    #[test]
+    fn divide_a_round_only_if_its_holds_are_too_many_to_scan() {
+        const SET_COUNT: u64 = 512;
+        for (held_count, expected_entry_count) in [(256, 1), (257, 2)] {
+            let mut fixture = Fixture::new();
+            for hold in 0..SET_COUNT {
+                let since = fixture.partition.closed();
+                fixture.apply_mutation(Mutation::AcquireHolds {
+                    hold,
+                    sinces: (1..=held_count).map(|id| (CollectionId(id), since)).collect(),
+                    is_exact: true,
+                    name_versions: Vec::new(),
+                });
+            }
+            assert_eq!(fixture.run_round().1, expected_entry_count, "held_count={held_count}");
+        }
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub(super) struct HoldSet {
     /// Never empty. A trailing hold may be above its entry.
     sinces: CollectionTimes,
     pub gap_protection: GapProtection,
-    trailing: Option<Box<Trailing>>,
+    trailing: Option<Trailing>,
     /// Empty, or for each of `sinces` a timestamp that counts instead if it is higher.
     #[serde(skip)]
     unlogged: Vec<Timestamp>,
@@ -199,14 +199,12 @@ impl HoldSet {
         {
             self.end_trailing();
         }
-        let trailing = self.trailing.get_or_insert_with(|| {
-            Box::new(Trailing {
-                generation,
-                pending_count: total_count,
-                frontier: Timestamp::MIN,
-                lags_ms: vec![NO_LAG; self.sinces.len()],
-                exceptions: Vec::new(),
-            })
+        let trailing = self.trailing.get_or_insert_with(|| Trailing {
+            generation,
+            pending_count: total_count,
+            frontier: Timestamp::MIN,
+            lags_ms: vec![NO_LAG; self.sinces.len()],
+            exceptions: Vec::new(),
         });
         trailing.pending_count = trailing.pending_count.saturating_sub(sinces.len() as u32);
         for (index, declared_index) in iter_matches(&self.sinces, sinces) {
