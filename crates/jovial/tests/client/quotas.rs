@@ -278,6 +278,25 @@ async fn count_open_stages_toward_allowance_for_retractions() {
 }
 
 #[tokio::test]
+async fn count_stages_of_earlier_leader_toward_allowance_for_retractions() {
+    let mut fixture = Fixture::start().await;
+    let tables = &[fixture.create_table("a/table").await, fixture.create_table("b/padding").await];
+    exceed_storage_quota(&fixture, &tables[0]).await;
+    // Each transaction takes more than half of the allowance.
+    let _open_transaction = stage_rows(&fixture.lease, tables, 6, -1).await.unwrap();
+    let leader = fixture.find_leader(tables[0].partition()).await;
+    fixture.cluster.nodes[leader].kill();
+    let mut transaction = fixture.lease.begin_transaction();
+    tables.iter().for_each(|table| transaction.write(table, b"absent", b"", -1));
+    transaction.commit().await.unwrap();
+
+    // The timeout is below twice the quota's retry-after, so a refusal is final.
+    let mut transaction = fixture.lease.with_timeout(Duration::from_secs(5)).begin_transaction();
+    transaction.write(&tables[0], b"absent", &[0; 600_000], -1);
+    assert_error_kind(transaction.commit().await, ErrorKind::Overloaded);
+}
+
+#[tokio::test]
 async fn charge_write_rate_only_for_attempts_with_effect() {
     let fixture = Fixture::start().await;
     fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "1"]);

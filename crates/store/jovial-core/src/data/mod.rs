@@ -223,15 +223,21 @@ impl DataPlane {
     }
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
-    pub fn set_tenant_bytes(&mut self, mut tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
-        self.tenant_bytes = tenant_bytes.clone();
+    pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
+        self.tenant_bytes = tenant_bytes;
+        self.update_allowances();
+    }
+
+    /// Gives the storage quotas the latest sizes and the open stages of the partitions that this node leads.
+    fn update_allowances(&mut self) {
+        let mut tenant_bytes = self.tenant_bytes.clone();
         tenant_bytes.retain(|id, _| self.partitions.get(id).is_some_and(|it| it.leader.is_some()));
         let catalog = self.link.catalog();
         let led = tenant_bytes.keys().filter_map(|partition| self.partitions.get(partition));
-        let staged_bytes = led
+        let stage_sizes = led
             .flat_map(|replica| replica.state.iter_stage_sizes())
-            .filter_map(|(id, byte_count)| Some((catalog.get_collection(id)?.tenant, byte_count)));
-        self.admission.quotas.apply_measurement(&tenant_bytes, staged_bytes);
+            .filter_map(|(id, size)| Some((catalog.get_collection(id)?.tenant, size)));
+        self.admission.quotas.apply_measurement(&tenant_bytes, stage_sizes);
         self.admission.tenant_bytes = tenant_bytes;
     }
 
@@ -295,6 +301,7 @@ impl DataPlane {
                 replica.leader = Some(Leader::new(now.monotonic, group, term, &replica.state));
                 self.next_report_at = now.monotonic;
                 self.coordinator.record_loss(self.node, Some(group));
+                self.update_allowances();
                 self.announce_leadership(group, term);
             }
             ReplicaEvent::LeaderLost { group } => self.resign_leader(now, group, outputs),

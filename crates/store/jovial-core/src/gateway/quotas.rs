@@ -5,6 +5,7 @@
 //! these draw on allowances that follow what the tenant stores. Views have their own, since they can
 //! add any amount. A view that waited for it would keep its inputs from being compacted, so it fails.
 //! Each measurement corrects the allowance for retractions, by what they and other writes have stored.
+//! Retractions in open stages always count toward it, whichever leader has admitted them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::access_set::{Touch, WrittenRows};
 use crate::catalog::{CatalogView, strip_tenant};
-use crate::partition::KEY_TABLE_SUFFIX;
+use crate::partition::{KEY_TABLE_SUFFIX, StageSize};
 
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Each allowance is this plus twice the bytes that the tenant had on this node's leaders.
@@ -38,6 +39,8 @@ pub struct StorageQuotas {
     has_excess: bool,
     /// From their first use until the tenant is under its quota again.
     allowances: FxHashMap<TenantId, Allowances>,
+    /// The sums over each tenant's open stages, at the latest measurement.
+    stage_sizes: FxHashMap<TenantId, StageSize>,
 }
 
 /// The allowances that remain after a write.
@@ -74,7 +77,7 @@ impl Allowances {
     }
 
     /// Returns what remains after `touch` of the collection `name`, or `None` if it is not allowed.
-    fn subtract_rows(mut self, name: &str, touch: &Touch<'_>) -> Option<Self> {
+    fn subtract_rows(mut self, name: &str, touch: &Touch<'_>, staged: StageSize) -> Option<Self> {
         let byte_count = touch.row_bytes as u64 + WRITE_OVERHEAD_BYTES;
         if touch.rows.is_retraction()
             || matches!(touch.rows, WrittenRows::StreamState)
@@ -82,7 +85,9 @@ impl Allowances {
         {
             self.retracted_bytes += byte_count;
             self.unmeasured_bytes += byte_count;
-            (self.retracted_bytes <= compute_allowance(self.base_bytes)).then_some(self)
+            let used_bytes =
+                self.retracted_bytes.max(staged.retraction_bytes + self.unmeasured_bytes);
+            (used_bytes <= compute_allowance(self.base_bytes)).then_some(self)
         } else if touch.rows.is_derived() {
             self.view_bytes = self.view_bytes.checked_sub(byte_count)?;
             // The view may have to retract these rows before they are measured.
@@ -125,16 +130,20 @@ impl StorageQuotas {
         self.has_excess
     }
 
-    /// Corrects the allowances after a measurement. `staged_bytes` has the size of each open stage.
+    /// Corrects the allowances after a measurement. `stage_sizes` has the size of each open stage.
     pub fn apply_measurement(
         &mut self,
         tenant_bytes: &TenantBytes,
-        staged_bytes: impl Iterator<Item = (TenantId, u64)>,
+        stage_sizes: impl Iterator<Item = (TenantId, StageSize)>,
     ) {
-        let mut staged_sums = FxHashMap::<TenantId, u64>::default();
-        staged_bytes.for_each(|(tenant, count)| *staged_sums.entry(tenant).or_default() += count);
+        self.stage_sizes.clear();
+        for (tenant, size) in stage_sizes {
+            let sum = self.stage_sizes.entry(tenant).or_default();
+            sum.byte_count += size.byte_count;
+            sum.retraction_bytes += size.retraction_bytes;
+        }
         for (tenant, allowances) in &mut self.allowances {
-            let staged_sum = staged_sums.get(tenant).copied().unwrap_or(0);
+            let staged_sum = self.stage_sizes.get(tenant).map_or(0, |sum| sum.byte_count);
             allowances.apply_measurement(sum_tenant_bytes(*tenant, tenant_bytes), staged_sum);
         }
     }
@@ -162,8 +171,9 @@ impl StorageQuotas {
                 Some(allowances) => *allowances,
                 None => Allowances::new(sum_tenant_bytes(tenant.id, tenant_bytes)),
             };
+            let staged = self.stage_sizes.get(&tenant.id).copied().unwrap_or_default();
             let allowances = allowances
-                .subtract_rows(&collection.name, touch)
+                .subtract_rows(&collection.name, touch, staged)
                 .ok_or_else(|| build_storage_error(tenant, limit, touch.rows.is_derived()))?;
             remaining.extend((!is_coordinator).then_some((tenant.id, allowances)));
         }

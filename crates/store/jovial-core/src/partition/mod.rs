@@ -59,6 +59,7 @@ use self::moves::Handover;
 pub use self::moves::{Import, ImportPage, ImportProgress, MovedCollection};
 pub use self::placement::{Placement, PlacementRole};
 pub use self::range_set::RangeSet;
+pub use self::stages::StageSize;
 use self::stages::StageTable;
 pub use self::stored::PAYLOAD_VALIDATOR;
 use self::stored::Rules;

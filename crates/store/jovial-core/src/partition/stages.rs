@@ -20,6 +20,18 @@ struct Stage {
     changed_at: Timestamp,
     /// The lowest and the highest timestamp, if the rows have their own.
     bounds: Option<(Timestamp, Timestamp)>,
+    /// The size of the chunks that only retract, of those that this replica has applied. No result
+    /// of a command depends on it.
+    #[serde(skip)]
+    retraction_bytes: u64,
+}
+
+/// What a stage takes of a storage quota's allowance.
+#[derive(Clone, Copy, Default)]
+pub struct StageSize {
+    pub byte_count: u64,
+    /// The part of `byte_count` that is in chunks of retractions.
+    pub retraction_bytes: u64,
 }
 
 /// The rows of one request to stage.
@@ -55,6 +67,7 @@ impl StageTable {
             byte_count: 0,
             changed_at: stamp,
             bounds: None,
+            retraction_bytes: 0,
         });
         if stage.collection != collection {
             let message = format!(
@@ -83,6 +96,9 @@ impl StageTable {
         }
         (stage.byte_count, stage.changed_at) = (staged_bytes, stamp);
         stage.chunk_count += 1;
+        if updates.iter().flat_map(|(_, rows)| rows.iter()).all(|row| row.diff < 0) {
+            stage.retraction_bytes += chunk_bytes as u64;
+        }
         for (timestamp, rows) in updates.iter().cloned() {
             if has_timestamps {
                 let (first, last) = stage.bounds.unwrap_or((timestamp, timestamp));
@@ -158,6 +174,7 @@ impl StageTable {
             byte_count: MAX_STAGED_BYTES,
             changed_at,
             bounds: None,
+            retraction_bytes: 0,
         };
         self.stages.insert(StageId { lease, stage: staged.stage }, stage);
     }
@@ -200,9 +217,11 @@ impl Partition {
 
     /// Iterates over the collection and the size of each unclaimed stage. It omits those that
     /// `restore_stage` has returned, whose size is unknown.
-    pub fn iter_stage_sizes(&self) -> impl Iterator<Item = (CollectionId, u64)> {
+    pub fn iter_stage_sizes(&self) -> impl Iterator<Item = (CollectionId, StageSize)> {
         let stages = self.stages.stages.values().filter(|it| it.byte_count != MAX_STAGED_BYTES);
-        stages.map(|stage| (stage.collection, stage.byte_count))
+        stages.map(|&Stage { collection, byte_count, retraction_bytes, .. }| {
+            (collection, StageSize { byte_count, retraction_bytes })
+        })
     }
 
     pub fn get_stage_collection(&self, id: StageId) -> Option<CollectionId> {
