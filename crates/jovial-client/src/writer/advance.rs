@@ -4,11 +4,12 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use jovial_proto::data::{Append, Mutation, Outcome, SourceAdvance};
 use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
-use jovial_types::{GroupId, Timestamp};
+use jovial_types::{Error, ErrorKind, GroupId, Timestamp};
 use tokio::time::Instant;
 
 use super::{AppendError, PendingAppend, WriteHandle};
 use crate::Client;
+use crate::backoff::is_transient;
 use crate::transport::extract_response;
 
 /// What an advance did to one source.
@@ -28,7 +29,47 @@ struct Member<'a> {
     index: usize,
     partition: GroupId,
     advance: SourceAdvance,
-    pending: PendingAppend<'a>,
+    pending: PendingAdvance<'a>,
+}
+
+/// An advance in flight. Dropping it leaves the advance unanswered.
+struct PendingAdvance<'a> {
+    handle: &'a WriteHandle,
+    is_answered: bool,
+    _append: PendingAppend<'a>,
+}
+
+impl PendingAdvance<'_> {
+    /// Returns the advance's result, which covers the copy that an append may have sent.
+    fn finish(mut self, result: Result<(), AppendError>) -> AdvanceResult {
+        let running = self.handle.state.lock().running_advance;
+        let copied = running.filter(|(_, is_copied)| *is_copied).map(|(advance, _)| advance);
+        let result = match (result, copied) {
+            (Err(AppendError::UpperMismatch { current_upper }), Some(advance))
+                if current_upper >= advance.new_upper =>
+            {
+                Ok(())
+            }
+            (Err(AppendError::Other(error)), Some(_)) if is_transient(&error) => {
+                Err(Error::new(ErrorKind::Indeterminate, error.message).into())
+            }
+            (result, _) => result,
+        };
+        self.is_answered = !matches!(
+            result,
+            Err(AppendError::Other(Error { kind: ErrorKind::Indeterminate, .. }))
+        );
+        result.map(|()| AdvanceOutcome::Advanced)
+    }
+}
+
+impl Drop for PendingAdvance<'_> {
+    fn drop(&mut self) {
+        let mut state = self.handle.state.lock();
+        if let Some((advance, _)) = state.running_advance.take().filter(|_| !self.is_answered) {
+            state.unanswered_advance = Some(advance);
+        }
+    }
 }
 
 impl Client {
@@ -93,14 +134,13 @@ async fn send_advances(
         match &refused_indexes {
             Ok(indexes) if indexes.binary_search(&position).is_ok() => appends.push(async move {
                 let result = pending.handle.mutate_source(Append::from(advance), deadline).await;
-                drop(pending);
-                (index, result.map(|()| AdvanceOutcome::Advanced))
+                (index, pending.finish(result))
             }),
             Ok(_) => {
                 pending.handle.record_upper(advance.new_upper);
-                results.push((index, Ok(AdvanceOutcome::Advanced)));
+                results.push((index, pending.finish(Ok(()))));
             }
-            Err(error) => results.push((index, Err(AppendError::Other(error.clone())))),
+            Err(error) => results.push((index, pending.finish(Err(error.clone().into())))),
         }
     }
     futures::stream::iter(results).chain(appends)
@@ -108,7 +148,7 @@ async fn send_advances(
 
 impl WriteHandle {
     /// Returns `None` unless the source is idle and below `new_upper`.
-    fn begin_advance(&self, new_upper: Timestamp) -> Option<(SourceAdvance, PendingAppend<'_>)> {
+    fn begin_advance(&self, new_upper: Timestamp) -> Option<(SourceAdvance, PendingAdvance<'_>)> {
         let mut state = self.state.lock();
         let expected_upper = state.upper;
         let is_idle = state.pending_count == 0 && state.unsettled_upper < Some(expected_upper);
@@ -117,7 +157,36 @@ impl WriteHandle {
             let source = self.source.id();
             let advance =
                 SourceAdvance { source, generation, expected_upper, new_upper, is_derived };
-            (advance, PendingAppend::new(self, &mut state))
+            state.running_advance = Some((advance, false));
+            let _append = PendingAppend::new(self, &mut state);
+            (advance, PendingAdvance { handle: self, is_answered: false, _append })
         })
+    }
+
+    /// Returns an advance that may still take effect, for `complete_advance`. If it did so between an
+    /// unanswered append and its repeat, the append would look applied.
+    pub(super) fn claim_unsettled_advance(&self) -> Option<SourceAdvance> {
+        let state = &mut *self.state.lock();
+        let running = state.running_advance.as_mut().map(|(advance, is_copied)| {
+            *is_copied = true;
+            *advance
+        });
+        running.or(state.unanswered_advance).filter(|it| it.expected_upper == state.upper)
+    }
+
+    /// Sends a copy of `advance`, after which no earlier advance can take effect.
+    pub(super) async fn complete_advance(
+        &self,
+        advance: SourceAdvance,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        match self.mutate_source(Append::from(advance), deadline).await {
+            Ok(()) | Err(AppendError::UpperMismatch { .. }) => Ok(()),
+            Err(AppendError::Other(error)) if error.kind == ErrorKind::Indeterminate => {
+                let message = format!("an earlier advance has no outcome: {}", error.message);
+                Err(Error::new(ErrorKind::Unavailable, message))
+            }
+            Err(AppendError::Other(error)) => Err(error),
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use jovial_proto::Refusal;
-use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome};
+use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome, SourceAdvance};
 use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, Timestamp};
 use parking_lot::Mutex;
@@ -74,6 +74,12 @@ struct WriterState {
     /// The highest expected upper of an append whose outcome is unknown. Its caller reads the outcome
     /// from the next upper, so no advance may move that.
     unsettled_upper: Option<Timestamp>,
+    /// The advance in flight, and whether an append has sent a copy of it.
+    running_advance: Option<(SourceAdvance, bool)>,
+    /// The latest advance that has timed out or was cancelled.
+    unanswered_advance: Option<SourceAdvance>,
+    /// Whether an append can succeed above its expected upper. See [`WriteHandle::share`].
+    is_shared: bool,
 }
 
 /// An append or an advance in preparation or in flight, during which its source is not idle.
@@ -135,7 +141,9 @@ impl Lease {
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         let upper = self.share_generation(source, generation).await?;
-        Ok(WriteHandle::new(self, source, generation, upper))
+        let handle = WriteHandle::new(self, source, generation, upper);
+        handle.state.lock().is_shared = true;
+        Ok(handle)
     }
 
     /// Returns the upper of `source`.
@@ -267,6 +275,7 @@ impl WriteHandle {
     /// if the upper is anywhere in `expected_upper..new_upper`, and skips its updates below the
     /// upper. One that is staged or leaves a gap still needs `expected_upper` itself.
     pub async fn share(&self) -> Result<()> {
+        self.state.lock().is_shared = true;
         self.record_upper(self.lease.share_generation(&self.source, self.generation).await?);
         Ok(())
     }
@@ -371,7 +380,30 @@ impl WriteHandle {
     async fn send_append(&self, append: Append) -> Result<(), AppendError> {
         let (uppers, deadline) =
             (append.expected_upper..append.new_upper, self.lease.client().get_deadline());
-        self.track_append(uppers, self.mutate_source(append, deadline)).await
+        match append.updates.is_empty() && append.staged_updates.is_empty() {
+            true => self.track_append(uppers, self.mutate_source(append, deadline)).await,
+            false => self.track_append(uppers, self.append_rows(append, deadline)).await,
+        }
+    }
+
+    /// Fails with `Indeterminate` only if the mismatch of a repeat then shows that `append` has applied.
+    async fn append_rows(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {
+        if let Some(advance) = self.claim_unsettled_advance() {
+            Box::pin(self.complete_advance(advance, deadline)).await?;
+        }
+        let (current_upper, is_shared) = {
+            let state = self.state.lock();
+            (state.upper, state.is_shared)
+        };
+        let is_outdated = append.expected_upper < current_upper && !is_shared;
+        match self.mutate_source(append, deadline).await {
+            Err(AppendError::Other(Error { kind: ErrorKind::Indeterminate, .. }))
+                if is_outdated =>
+            {
+                Err(AppendError::UpperMismatch { current_upper })
+            }
+            result => result,
+        }
     }
 
     async fn mutate_source(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {

@@ -1,5 +1,7 @@
+use futures::StreamExt;
 use jovial_client::limits::MAX_REQUEST_ROW_BYTES;
 use jovial_client::{AdvanceOutcome, AppendError, Error, Row, Rows};
+use jovial_cluster::Signal;
 
 use super::*;
 
@@ -171,6 +173,32 @@ async fn skip_source_until_abandoned_append_is_settled() {
     assert!([Ok(()), Err(AppendError::UpperMismatch { current_upper })].contains(&result));
     assert_eq!(advance().await, [Ok(AdvanceOutcome::Advanced)]);
     assert_eq!(fixture.read_keys(writer.source(), ReadTime::Freshest).await.unwrap(), ["row"]);
+}
+
+#[tokio::test]
+async fn complete_unanswered_advance_before_append() {
+    let mut fixture = Fixture::start().await;
+    let source = create_source(&fixture).await;
+    let (lease, mut writer) = (fixture.lease.with_timeout(Duration::from_secs(1)), None);
+    let open_writer = async || {
+        writer = lease.open_writer(&source).await.ok();
+        writer.is_some()
+    };
+    wait_until("a write handle", open_writer).await;
+    let writer = writer.unwrap();
+    let append = async || {
+        let updates = vec![(Timestamp(1), build_rows("row"))];
+        let result = writer.compare_and_append(Timestamp(0), Timestamp(2), updates).await;
+        result.map_err(|error| Error::from(error).kind)
+    };
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGSTOP));
+    let advance = fixture.client.stream_advances(&[(&writer, Timestamp(5))]);
+    assert!(futures::poll!(advance.collect::<Vec<_>>()).is_pending());
+    // After `Indeterminate`, the conflict of the repeat would mean that the row was appended.
+    assert_ne!(append().await, Err(ErrorKind::Indeterminate));
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGCONT));
+    wait_until("an answer", async || append().await == Err(ErrorKind::Conflict)).await;
+    assert_eq!(writer.upper(), Timestamp(5));
 }
 
 /// Enough clients are active for their gateways to merge their mutations.
