@@ -1,7 +1,14 @@
-# A write commits after its lease was reported as ended (open)
+# A write committed after its lease was reported as ended
 
 - **Found by:** a tester of repeated calls and recovery
 - **Symptom:** With 4 s of delay between a session and the store, `RenewLease` answered `fenced` after `CloseLease`. A read lacked the row of a write in flight, which committed 2.6 s later.
-- **Cause:** `Lease::close` calls `mark_closed` before the store has the close. Python's `close` stops waiting after one renewal interval, and the session's `close_lease` discards the store's error.
-- **Why it is open:** No fix has been tried.
-- **Test:** `test_refuse_delayed_commit_after_reported_fence`
+- **Cause:** A close only stops later sends. Even once the authority has it, the lease token is valid until its expiry. `Lease::close`, the session
+  and Python's `close` all took the close for the end.
+- **Fix:** `Lease::has_ended` alone decides: the lease is fenced, or it is closed and each write under it or its children has an outcome or a published expiry.
+  `close`, `wait_until_ended` and the session's `fenced` follow it. Python's `close` repeats its request until the session confirms it, or the lease has expired.
+  Always waiting for the expiry would be simpler, and would make every close take up to 10 s.
+- **Cost:** Two more locks for each write. A close takes up to the lease's duration after a write that timed out or was cancelled, and in Python
+  up to 15 s, or 30 s for a leadership, if its session does not confirm it. Processes that exit use `request_close`, which does not wait.
+- **Not covered:** Another or a restarted session answers `fenced` for a handle that it does not know. Python counts a lease's expiry from the
+  last answered renewal, although a session whose responses alone are lost renews it for longer.
+- **Tests:** `test_refuse_delayed_commit_after_reported_fence`, whose case with another session is expected to fail, `end_closed_lease_only_once_its_writes_are_settled`, `test_refuse_late_append_after_close_whose_first_request_is_lost`

@@ -82,7 +82,7 @@ impl Election {
             let mut candidacy =
                 Candidacy { lease, campaign: lease.allocate_handle_id(), is_won: false };
             tokio::select! {
-                () = lease.wait_until_ended() => {}
+                () = lease.record().wait_until_ended() => {}
                 victory = self.wait_for_victory(candidacy.campaign) => {
                     if let Some(victory) = victory? {
                         candidacy.is_won = true;

@@ -109,6 +109,8 @@ pub(super) struct Heartbeat {
     counters: Arc<Counters>,
     record: Arc<LeaseRecord>,
     children: Mutex<Vec<Arc<LeaseRecord>>>,
+    /// The records that have left `children` while a write of theirs was unsettled.
+    closed_children: Mutex<Vec<Arc<LeaseRecord>>>,
     duration: Duration,
     watchdog: Option<Watchdog>,
     watchdog_reset_at: Mutex<Instant>,
@@ -147,6 +149,7 @@ impl Heartbeat {
             counters: client.shared.counters.clone(),
             record: LeaseRecord::new(grant.lease_token, valid_until),
             children: Mutex::default(),
+            closed_children: Mutex::default(),
             leaderships: Mutex::default(),
             duration,
             watchdog,
@@ -253,10 +256,22 @@ impl Heartbeat {
     /// Ends the lease and its children. Returns whether the lease had not ended before.
     pub fn end_all(&self, state: LeaseState) -> bool {
         let mut children = self.children.lock();
-        for child in children.drain(..) {
+        for child in children.iter() {
             child.end(state);
         }
+        self.remove_ended(&mut children);
         self.record.end(state)
+    }
+
+    /// `children` is the locked `self.children`.
+    fn remove_ended(&self, children: &mut Vec<Arc<LeaseRecord>>) {
+        let mut closed = self.closed_children.lock();
+        closed.extend(children.extract_if(.., |child| child.get_status().end.is_some()));
+        closed.retain(|child| child.get_unsettled_expiry().is_some());
+    }
+
+    pub fn list_closed_children(&self) -> Vec<Arc<LeaseRecord>> {
+        self.closed_children.lock().clone()
     }
 
     async fn renew_until_fenced(&self, opened_at: Instant) {
@@ -326,6 +341,7 @@ impl Heartbeat {
     async fn renew(&self, sent_at: Instant) -> Result<()> {
         // Only a child that was won before the request can be declared fenced by its absence.
         let children = self.children.lock().clone();
+        let closed_children = self.list_closed_children();
         let resignations = self.resignations.lock().clone().into_iter();
         let sends = resignations.map(|it| self.send_resignation(it, sent_at + RENEWAL_TIMEOUT));
         futures::future::try_join_all(sends).await?;
@@ -353,7 +369,14 @@ impl Heartbeat {
                 None => drop(child.end(LeaseState::Fenced)),
             }
         }
-        self.children.lock().retain(|child| child.get_status().end.is_none());
+        // The authority has fenced a closed child that the grant omits.
+        let is_listed = |child: &Arc<LeaseRecord>| {
+            grant.leaderships.iter().any(|leadership| leadership.lease_token.lease == child.id)
+        };
+        for child in closed_children.iter().filter(|child| !is_listed(child)) {
+            child.record_publication(child.get_status().lease_token.expiry);
+        }
+        self.remove_ended(&mut self.children.lock());
         Ok(())
     }
 }

@@ -94,6 +94,31 @@ async fn refuse_invalid_options_and_closed_lease() {
 }
 
 #[tokio::test]
+async fn end_closed_lease_only_once_its_writes_are_settled() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    for is_abandoned in [false, true] {
+        let lease = open_short_lease(&fixture, None).await;
+        let leadership = lease.open_election(&is_abandoned.to_string()).campaign().await.unwrap();
+        commit_key(&leadership, &[table], "first").await.unwrap();
+        // On this runtime's one thread, no response is read before the next `await`.
+        let tables = [table];
+        let mut commit = Box::pin(commit_key(&leadership, &tables, "late"));
+        assert!(futures::poll!(&mut commit).is_pending());
+        let commit = (!is_abandoned).then_some(commit);
+        assert!(futures::poll!(Box::pin(lease.close())).is_pending());
+        assert_eq!(leadership.state(), LeaseState::Closed);
+        assert!(!lease.has_ended() && !leadership.has_ended());
+        if let Some(commit) = commit {
+            let _ = commit.await;
+        } else {
+            lease.close().await.unwrap();
+        }
+        assert!(lease.has_ended() && leadership.has_ended());
+    }
+}
+
+#[tokio::test]
 async fn skip_victory_that_ended_before_the_candidate_saw_it() {
     let fixture = Fixture::start().await;
     let open_election = async || open_short_lease(&fixture, None).await.open_election("role");

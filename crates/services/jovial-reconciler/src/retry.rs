@@ -56,7 +56,7 @@ pub async fn serve_under_leases<F: Future<Output = Result<()>>>(
         };
         match result {
             Some(result) if !result.as_ref().is_err_and(|e| e.kind == ErrorKind::Fenced) => {
-                if let Err(error) = lease.with_timeout(CLOSE_TIMEOUT).close().await {
+                if let Err(error) = lease.with_timeout(CLOSE_TIMEOUT).request_close().await {
                     tracing::warn!(%error, "leaving the lease to expire");
                 }
                 return result;

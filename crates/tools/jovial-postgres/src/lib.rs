@@ -144,7 +144,7 @@ async fn run_term(
         result = replicate(&leadership, options) => result,
     };
     // If this fails, the lease expires.
-    let _ = lease.with_timeout(LEASE_DURATION).close().await;
+    let _ = lease.with_timeout(LEASE_DURATION).request_close().await;
     result
 }
 

@@ -75,7 +75,7 @@ impl CommitArguments {
 /// The task of a dropped stream has a clone of `lease`, so the process may exit before the last
 /// clone is dropped. If this call fails, `lease` expires.
 async fn close_lease(lease: &Lease) {
-    let _ = tokio::time::timeout(super::CLEANUP_TIMEOUT, lease.close()).await;
+    let _ = tokio::time::timeout(super::CLEANUP_TIMEOUT, lease.request_close()).await;
 }
 
 #[derive(Debug, Args)]

@@ -153,7 +153,7 @@ pub async fn run_continuous_backup(
             result = Box::pin(writer.write_backup(&mut report_progress)) => result,
             error = &mut stop_timeout => Err(error.into()),
         };
-        if let Err(error) = lease.with_timeout(CLOSE_TIMEOUT).close().await {
+        if let Err(error) = lease.with_timeout(CLOSE_TIMEOUT).request_close().await {
             tracing::warn!(%error, "leaving the lease to expire");
         }
         let Err(error) = result else { return Ok(()) };

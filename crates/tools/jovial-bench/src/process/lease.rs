@@ -63,6 +63,6 @@ pub async fn close_lease(context: &Context) {
     let lease = context.lease.borrow().clone();
     if let Some(lease) = lease {
         let call = Call::EndLease { lease: lease.id().0 };
-        let _ = context.history.record(call, lease.close(), |()| Reply::Done).await;
+        let _ = context.history.record(call, lease.request_close(), |()| Reply::Done).await;
     }
 }

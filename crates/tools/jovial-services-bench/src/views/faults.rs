@@ -104,7 +104,7 @@ impl<'a> Faults<'a> {
                 let lease = fleet.client.open_lease(member).await?;
                 tokio::spawn(async move {
                     tokio::time::sleep(Duration::from_secs(1)).await;
-                    lease.close().await
+                    lease.request_close().await
                 });
             }
         }

@@ -163,7 +163,7 @@ async fn change_views(process: &Process, view: &Collection, inputs: &[String]) -
         if tokio::time::timeout(CHANGE_INTERVAL, replace).await == Ok(Ok(())) {
             simulation.record_coverage("replacements of views");
         }
-        let _ = lease.close().await;
+        let _ = lease.request_close().await;
         simulation.sleep_about(CHANGE_INTERVAL).await;
     }
 }

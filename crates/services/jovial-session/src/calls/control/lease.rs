@@ -3,17 +3,19 @@
 //! Only `RenewLease` resets the watchdog of a lease. A paused caller's connection stays open, and
 //! its campaigns and streams go on, so none of those shows that it is alive.
 //!
-//! A lease is closed before its handle is removed. A call in progress keeps a clone of the lease, and
-//! could otherwise write after the session has reported the lease as ended.
+//! An unknown handle is `fenced`, so a handle is removed only once its lease has ended: it is closed,
+//! and no write under it can take effect. Between the close and the end, calls are `unavailable`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use jovial_api as api;
 use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Result};
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::holds::HoldSet;
@@ -28,7 +30,8 @@ const RENEWALS_PER_WATCHDOG: u32 = 3;
 /// A handle that is not renewed for this many durations is closed. That follows the end of a
 /// silent caller's lease, and resigns an epoch whose grant never reached its caller.
 const HANDLE_TIMEOUT_FACTOR: u32 = 2;
-/// At the session's shutdown, a lease that is not closed within this time expires.
+/// At the session's shutdown, a lease that is not closed within this time expires. `CloseLease` waits
+/// as long for the authority.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A caller's lease, and the handles under it.
@@ -57,15 +60,18 @@ impl CallerLease {
         Ok(MutexGuard::map(guard, |(holds, _)| holds))
     }
 
-    /// Ends the lease and its children at once, and tells the store in the background.
-    fn close_in_background(&self) {
-        if !has_ended(&self.lease) {
-            let lease = self.lease.clone();
-            let mut close = Box::pin(async move { lease.close().await });
-            if (&mut close).now_or_never().is_none() {
-                tokio::spawn(close);
-            }
+    /// Closes the lease and its children at once. A task tells the store, and waits for the lease's end.
+    fn close_in_background(&self) -> Option<JoinHandle<()>> {
+        if has_ended(&self.lease) {
+            return None;
         }
+        let lease = self.lease.clone();
+        let mut close = Box::pin(async move {
+            // The lease ends even if the store is not told, since it is no longer renewed.
+            let _ = lease.request_close().await;
+            lease.wait_until_ended().await;
+        });
+        (&mut close).now_or_never().is_none().then(|| tokio::spawn(close))
     }
 }
 
@@ -135,8 +141,12 @@ impl Session {
         request: api::CloseLeaseRequest,
     ) -> Result<api::CloseLeaseResponse> {
         if let Some(entry) = self.leases.get_handle(caller, request.lease) {
-            // The lease ends even if the store is not told, since it is no longer renewed.
-            let _ = entry.lease.close().await;
+            let close = entry.close_in_background();
+            let end = tokio::time::timeout(self.client.timeout(), entry.lease.wait_until_ended());
+            if self.shutdown.run_until_cancelled(end).await.is_none_or(|it| it.is_err()) {
+                return Err(describe_closing_lease(ErrorKind::Indeterminate, request.lease));
+            }
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, OptionFuture::from(close)).await;
             self.leases.remove_handle(caller, request.lease);
         }
         Ok(api::CloseLeaseResponse {})
@@ -148,7 +158,7 @@ impl Session {
             if has_expired {
                 entry.close_in_background();
             }
-            !has_ended(&entry.lease)
+            !entry.lease.has_ended()
         });
     }
 
@@ -159,7 +169,7 @@ impl Session {
         let close =
             async |entry: &Arc<CallerLease>| entry.lease.with_timeout(CLOSE_TIMEOUT).close().await;
         futures::future::join_all(entries.iter().map(close)).await;
-        self.leases.retain_handles(Instant::now(), |_, _| false);
+        self.leases.retain_handles(Instant::now(), |entry, _| !entry.lease.has_ended());
     }
 
     pub async fn campaign(
@@ -173,7 +183,7 @@ impl Session {
             (lease.open_election(&request.role), self.leases.reserve_handle(caller)?);
         let victory = self.shutdown.run_until_cancelled(election.campaign()).await;
         let leadership = victory
-            .ok_or_else(|| describe_ended_lease(request.lease))?
+            .ok_or_else(|| describe_closing_lease(ErrorKind::Unavailable, request.lease))?
             .map_err(|error| translate_closed(error, lease, request.lease))?;
         let child = Lease::clone(&leadership);
         Ok(api::CampaignResponse {
@@ -197,8 +207,12 @@ impl Session {
     }
 
     pub(super) fn find_lease(&self, caller: &Caller, handle: u64) -> Result<Arc<CallerLease>> {
-        let entry = self.leases.get_handle(caller, handle);
-        entry.filter(|entry| !has_ended(&entry.lease)).ok_or_else(|| describe_ended_lease(handle))
+        match self.leases.get_handle(caller, handle) {
+            Some(entry) if has_ended(&entry.lease) => {
+                Err(describe_closed_lease(&entry.lease, handle))
+            }
+            entry => entry.ok_or_else(|| describe_ended_lease(handle)),
+        }
     }
 
     /// Returns the caller's lease `handle`, or without one, the session's own.
@@ -214,7 +228,20 @@ impl Session {
 /// The library reports the use of a closed lease as `invalid`, but a caller need not have closed it.
 pub(super) fn translate_closed(error: Error, lease: &Lease, handle: u64) -> Error {
     let is_closed = error.kind == ErrorKind::Invalid && lease.state() == LeaseState::Closed;
-    if is_closed { describe_ended_lease(handle) } else { error }
+    if is_closed { describe_closed_lease(lease, handle) } else { error }
+}
+
+fn describe_closed_lease(lease: &Lease, handle: u64) -> Error {
+    match lease.has_ended() {
+        true => describe_ended_lease(handle),
+        false => describe_closing_lease(ErrorKind::Unavailable, handle),
+    }
+}
+
+fn describe_closing_lease(kind: ErrorKind, handle: u64) -> Error {
+    let message =
+        format!("the lease is closing, and a write may still take effect: lease={handle}");
+    Error::new(kind, message)
 }
 
 fn describe_ended_lease(handle: u64) -> Error {
