@@ -11,7 +11,7 @@ wait in a proxy, a socket or a paused session for any time. Only commits and app
 | `AdvanceSources` | It has a fixed upper, and the next append completes it first | The store |
 | Opening a named stream | `expected_epoch` | The store |
 | `ReplaceView`, `SetReplicaCount` | `issued_at`, against `changed_at` in the row | The transaction that writes the row |
-| `AdvanceSavepoint` | A dry run fixes the timestamp, and a savepoint never moves back. A new time to live is sent once | The catalog |
+| `AdvanceSavepoint` | A dry run fixes the timestamp and the catalog's idempotency token. A new time to live is sent once | The catalog |
 | `CloseWriter`, `CloseLease`, `ReleaseHold`, `ReleaseReservation`, `GetOutcome` | They name a handle or a key that is never used again | |
 | `OpenLease`, `Campaign`, `AcquireHold`, a reserving `Read`, renewals | Nothing. A copy takes or extends a handle that then expires, which only delays | |
 | Creations, drops, renames, swaps, `OpenWriter` | They are not repeated, and raise `IndeterminateError` | |
@@ -22,8 +22,8 @@ wait in a proxy, a socket or a paused session for any time. Only commits and app
 - **One idempotency key for every change.** Stream epochs, savepoints and holds are not rows, so no transaction can carry the key.
 - **The expected revision of a view.** A cancelled replacement restores the old revision, so a late copy would match again. A timestamp also
   covers a view that was created again or swapped, and one query gives it for both calls.
-- **A version in each savepoint.** It is exact, and needs a new catalog format, so it would protect nothing before a finalization. Without
-  it, a late advance can still move a savepoint that was dropped and then created again under its name, on the same collections, below that advance's timestamp.
+- **A version in each savepoint.** It is exact, and needs a new catalog format, so it would protect nothing before a finalization.
+- **Only a fixed timestamp for a savepoint's advance.** A savepoint never moves back, but [one that is created again can](bugs/late-advance-moves-recreated-savepoint.md).
 
 The cost is one query before `replace_view`, `set_replica_count`, `advance_savepoint` and a named stream's opening. The hold changes of
 one Python lease are sent one at a time, as their session already ran them.

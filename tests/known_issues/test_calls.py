@@ -46,14 +46,20 @@ def replace_machines(cluster, indexes):
         cluster.start_node(index)
 
 
-@pytest.mark.known_issue(
-    "a session reports a lease as ended before the store has received its close", strict=False
+SESSION_ISSUE = pytest.mark.known_issue(
+    "another session reports a lease that it does not know as ended", strict=False
 )
-def test_refuse_delayed_commit_after_reported_fence(cluster, is_control):
+
+
+@pytest.mark.parametrize("has_other_session", [False, pytest.param(True, marks=SESSION_ISSUE)])
+def test_refuse_delayed_commit_after_reported_fence(cluster, is_control, has_other_session):
     cluster.start_store()
     cluster.run_step("collection", "create", TABLE)
     link = Link(cluster)
     cluster.start_session(*(link.add_proxy(index) for index in range(3)))
+    index = SESSION_INDEX + 1 if has_other_session else SESSION_INDEX
+    if has_other_session:
+        cluster.start_session(index=index)
     lease = cluster.open_lease()
     cluster.call_step("commit", lease=lease, writes=[build_write(TABLE, "first")])
     if not is_control:
@@ -62,13 +68,16 @@ def test_refuse_delayed_commit_after_reported_fence(cluster, is_control):
     commit = start_thread(lambda: cluster.call_session("commit", lease=lease, writes=writes))
     commit.join(CALL_TIMEOUT_SECS if is_control else 0.5)
     close = start_thread(lambda: cluster.call_session("close-lease", lease=lease))
-    is_reported = poll_until(
-        lambda: cluster.call_session("renew-lease", lease=lease).error == "fenced", 3
-    )
+
+    def is_fenced():
+        return cluster.call_session("renew-lease", index=index, lease=lease).error == "fenced"
+
+    is_reported = poll_until(is_fenced, 3)
     expected_rows = cluster.run_step("read", TABLE).body["rows"]
     link.is_open.set()
     commit.join()
     close.join()
+    assert poll_until(is_fenced, 60)
     assert not is_reported or cluster.run_step("read", TABLE).body["rows"] == expected_rows
 
 
@@ -101,24 +110,51 @@ def test_deliver_future_row_to_listen_with_version(cluster, client, is_control):
         assert any(next(batches).updates for _ in range(5))
 
 
-@pytest.mark.known_issue("the call takes an offset without checking its history version")
-@pytest.mark.parametrize("call_name", ["add_holds", "downgrade_holds", "advance_savepoint"])
-def test_refuse_offset_of_dropped_source(cluster, client, is_control, call_name):
+def test_read_future_row_at_freshest_time_with_version(cluster, client):
     with client.open_lease("loader") as lease:
-        version = load_source(client, lease, "old", 7)
-        offset = jovial.Position(7, {SOURCE: version})
-        if not is_control:
-            client.drop_collections(SOURCE)
-            version = load_source(client, lease, "new", 7)
+        timestamp = cluster.call_step("commit")["timestamp"] + HOUR_MICROS
+        version = load_source(client, lease, "future", timestamp)
+    result = cluster.run_step("read", SOURCE, "--freshest", "--history-version", version)
+    assert [row["key"] for row in result.body["rows"]] == ["future"]
+    split = client.split_snapshot(SOURCE, 2, freshness="available", history_version=version)
+    assert split.timestamp == timestamp
+
+
+@pytest.mark.parametrize("call_name", ["add_holds", "downgrade_holds", "advance_savepoint"])
+def test_refuse_offset_of_dropped_source(cluster, client, call_name):
+    def move_since(offset):
+        if call_name == "advance_savepoint":
+            return client.advance_savepoint(SOURCE, timestamp=offset).since
+        if call_name == "downgrade_holds":
+            lease.downgrade_holds({SOURCE: offset})
+            offset = 0
+        else:
+            lease.remove_holds(SOURCE)
+        return lease.add_holds({SOURCE: offset}, at_least=True)[SOURCE]
+
+    with client.open_lease("loader") as lease:
+        old_version = load_source(client, lease, "old", 7)
+        client.drop_collections(SOURCE)
+        version = load_source(client, lease, "new", 7)
         start = jovial.Position(3, {SOURCE: version})
-        with contextlib.suppress(jovial.CompactedError):
-            if call_name == "add_holds":
-                since = lease.add_holds({SOURCE: int(offset)}, at_least=True)[SOURCE]
-            elif call_name == "downgrade_holds":
-                lease.add_holds({SOURCE: start})
-                lease.downgrade_holds({SOURCE: offset})
-                since = lease.add_holds({SOURCE: start}, at_least=True)[SOURCE]
-            else:
-                client.create_savepoint(SOURCE, SOURCE, ttl_ms=600_000, timestamp=start)
-                since = client.advance_savepoint(SOURCE, timestamp=offset).since
-            assert [row.key for row in client.read(SOURCE, timestamp=since).rows] == [b"old"]
+        lease.add_holds({SOURCE: start})
+        client.create_savepoint(SOURCE, SOURCE, ttl_ms=600_000, timestamp=start)
+        for offset in [7, jovial.Position(7, {SOURCE: old_version})]:
+            with pytest.raises(jovial.CompactedError):
+                move_since(offset)
+        assert move_since(start) == 3
+        since = move_since(jovial.Position(7, {SOURCE: version}))
+        assert [row.key for row in client.read(SOURCE, timestamp=since).rows] == [b"new"]
+
+
+def test_refuse_offset_of_dropped_source_in_savepoint_command(cluster, client):
+    with client.open_lease("loader") as lease:
+        old_version = load_source(client, lease, "old", 7)
+        client.drop_collections(SOURCE)
+        version = load_source(client, lease, "new", 7)
+    start = jovial.Position(3, {SOURCE: version})
+    client.create_savepoint(SOURCE, SOURCE, ttl_ms=600_000, timestamp=start)
+    advance = ["savepoint", "advance", SOURCE, "--at", 7]
+    for options in [[], ["--history-version", old_version]]:
+        assert cluster.run_command(*advance, *options).error == "compacted"
+    assert cluster.run_step(*advance, "--history-version", version).body["since"] == 7

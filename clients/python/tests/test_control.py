@@ -266,13 +266,18 @@ def test_compact_up_to_downgraded_hold(client: jovial.Client, table: str) -> Non
             lease.add_holds({name: timestamp})
 
 
+def get_position(client: jovial.Client, source: str, offset: int) -> jovial.Position:
+    version = client.describe_collection(source).history_version
+    return jovial.Position(offset, {source: version})
+
+
 def test_keep_handles_off_recreated_source(client: jovial.Client, table: str, source: str) -> None:
     catalog = client.watch_catalog(table.partition("/")[0])
     assert [entry.name for entry in next(catalog).created] == [table, source]
     with client.open_lease("controller") as lease:
         writer = lease.open_writer(source)
         writer.append([("old", "", 1, 1)], 5)
-        since = lease.add_holds({source: 2}, at_least=True)[source]
+        since = lease.add_holds({source: get_position(client, source, 2)}, at_least=True)[source]
         frontiers = client.watch_frontiers(source)
         assert next(frontiers)[source].upper == 5
         client.drop_collections(source)
@@ -296,7 +301,7 @@ def test_keep_handles_off_recreated_source(client: jovial.Client, table: str, so
             lease.add_holds({source: since})
         with pytest.raises(jovial.CompactedError, match="needs the history version"):
             lease.add_holds({source: jovial.Position(since)})
-        since = lease.add_holds({source: 2}, at_least=True)[source]
+        since = lease.add_holds({source: get_position(client, source, 2)}, at_least=True)[source]
         assert [row.key for row in client.read(source, timestamp=since).rows] == [b"new"]
 
 
@@ -355,7 +360,7 @@ def test_follow_moved_source(cluster: Cluster, client: jovial.Client, table: str
     with client.open_lease("controller") as lease:
         writer = lease.open_writer(name)
         writer.append([("key", "1", 1)], 2)
-        since = lease.add_holds({name: 1}, at_least=True)[name]
+        since = lease.add_holds({name: get_position(client, name, 1)}, at_least=True)[name]
         frontiers = (changes[name] for changes in client.watch_frontiers(name))
         next(frontiers)
         (description,) = cluster.run_command("collection", "show", name)

@@ -205,6 +205,32 @@ def test_complete_unanswered_advance_before_append(
         assert advance.result() == {}
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a session cannot order requests that it lacks"
+)
+def test_keep_late_advance_from_passing_lost_append(
+    network: Network, client: jovial.Client, source: str
+) -> None:
+    """Calls as a gRPC client would that does not repeat the unanswered advance first."""
+    with client.open_lease("writer") as lease:
+        writer = lease.open_writer(source)
+        writer_id = control.WriterId(source_id=writer._source_id, generation=writer.generation)
+        advance = control.AdvanceSourcesRequest(
+            lease=lease._route.lease_handle, writers=[writer_id], new_upper=5
+        )
+        network.choose_fault = lambda _: "request"
+        with pytest.raises(jovial.IndeterminateError):
+            lease._route.session.call(advance, control.AdvanceSourcesResponse, None)
+        faults: dict[type, str] = {control.AppendRequest: "request"}
+        network.choose_fault = lambda it: faults.pop(type(it), None)
+        with pytest.raises(jovial.IndeterminateError):
+            writer.append([("key", "", 0, 1)], 1, expected_upper=0)
+        deliver_copy(network.copies[0])
+        with contextlib.suppress(jovial.ConflictError):
+            writer.append([("key", "", 0, 1)], 1, expected_upper=0)
+    assert client.read(source, freshness="available").rows != []
+
+
 def test_keep_savepoint_despite_late_copies(
     network: Network, client: jovial.Client, table: str
 ) -> None:
@@ -220,14 +246,15 @@ def test_keep_savepoint_despite_late_copies(
     run_steps(network, 0, 10, run_step)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a savepoint has no version")
+@pytest.mark.parametrize("has_timestamp", [False, True])
 def test_keep_recreated_savepoint_despite_late_advance(
-    network: Network, client: jovial.Client, table: str
+    network: Network, client: jovial.Client, table: str, has_timestamp: bool
 ) -> None:
     name, history = f"{table}-savepoint", f"{table}-history"
     client.create_collections(history, retention_ms=TTL_MS)
     since = client.create_savepoint(name, history, ttl_ms=TTL_MS).since
-    wait_until(lambda: client.advance_savepoint(name).since > since)
+    timestamp = since + 1 if has_timestamp else None
+    wait_until(lambda: client.advance_savepoint(name, timestamp=timestamp).since > since)
     client.drop_savepoint(name)
     client.create_savepoint(name, history, ttl_ms=TTL_MS, timestamp=since)
     network.deliver_copies(random.Random(0), len(network.copies))
@@ -301,7 +328,7 @@ def test_keep_view_definitions_despite_late_copies(
 def test_end_children_and_streams_of_lease_whose_close_is_lost(
     network: Network, client: jovial.Client, table: str
 ) -> None:
-    lease = client.open_lease("leader")
+    lease = client.open_lease("leader", duration_ms=4000)
     leadership = lease.campaign(f"tenant/{table}")
     network.choose_fault = lambda it: (
         "request" if isinstance(it, control.CloseLeaseRequest) else None
@@ -311,6 +338,20 @@ def test_end_children_and_streams_of_lease_whose_close_is_lost(
         assert leadership.wait_until_ended(0)
         with pytest.raises(jovial.FencedError), stream.transaction() as transaction:
             transaction.write(table, "key", "")
+
+
+def test_refuse_late_append_after_close_whose_first_request_is_lost(
+    network: Network, client: jovial.Client, source: str
+) -> None:
+    lease = client.open_lease("writer")
+    writer = lease.open_writer(source)
+    faults = {control.AppendRequest: "request", control.CloseLeaseRequest: "request"}
+    network.choose_fault = lambda it: faults.pop(type(it), None)
+    with pytest.raises(jovial.IndeterminateError):
+        writer.append([("key", "", 0, 1)], 1)
+    lease.close()
+    network.deliver_copies(random.Random(0), len(network.copies))
+    assert client.describe_collection(source).upper == 0
 
 
 def test_close_unrenewed_leadership_that_has_stream(client: jovial.Client, table: str) -> None:

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, CollectionPage,
-    ControlRequest, ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, Quota,
-    RestoreStep, create_catalog_token, split_collection_name,
+    ControlRequest, ControlResponse, DEFAULT_RETENTION, IdempotencyToken, MAX_CATALOG_BATCH,
+    NewCollection, Quota, RestoreStep, create_catalog_token, split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
@@ -291,10 +291,25 @@ impl Client {
         handles: &[Collection],
         deadline: Instant,
     ) -> Result<ControlResponse> {
+        let token = self.fetch_catalog_token(deadline).await?;
+        self.send_catalog_mutation(token, mutation, handles, deadline).await
+    }
+
+    pub(crate) async fn fetch_catalog_token(&self, deadline: Instant) -> Result<IdempotencyToken> {
         let response = self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await?;
         let outcome_count = extract_response!(response,
             ControlResponse::Collections { outcome_count, .. } => outcome_count)?;
-        let token = create_catalog_token(outcome_count, crate::random::draw());
+        Ok(create_catalog_token(outcome_count, crate::random::draw()))
+    }
+
+    /// Of all calls with one `token`, only the first takes effect.
+    pub(crate) async fn send_catalog_mutation(
+        &self,
+        token: IdempotencyToken,
+        mutation: CatalogMutation,
+        handles: &[Collection],
+        deadline: Instant,
+    ) -> Result<ControlResponse> {
         let ids = mutation.get_collection_ids().to_vec();
         let mut name_versions = BTreeMap::new();
         for handle in handles.iter().filter(|it| !it.follows_renames()) {

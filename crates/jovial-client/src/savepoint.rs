@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, CollectionEntry, ControlResponse, MAX_CATALOG_BATCH,
-    SavepointEntry, list_scopes,
+    CatalogMutation, CatalogRequest, CollectionEntry, ControlResponse, IdempotencyToken,
+    MAX_CATALOG_BATCH, SavepointEntry, list_scopes,
 };
 use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::ReadTime;
@@ -34,7 +34,34 @@ pub struct Savepoint {
     pub scopes: Vec<String>,
 }
 
+/// See [`Client::advance_savepoint_with`].
+#[derive(Clone, Debug, Default)]
+pub struct SavepointAdvanceOptions {
+    /// Replaces the time to live.
+    pub ttl: Option<Duration>,
+    /// By name, the history versions that came with the timestamp. Other names are ignored.
+    pub history_versions: BTreeMap<String, u64>,
+    /// From [`Client::fetch_advance_id`]. Of all calls with one id and timestamp, only the first has an effect.
+    #[doc(hidden)]
+    pub advance_id: Option<IdempotencyToken>,
+}
+
 impl Savepoint {
+    /// Fails with `Compacted` if `versions` has the name of a collection, with the version of none.
+    fn check_history_versions(&self, versions: &BTreeMap<String, u64>) -> Result<()> {
+        let held =
+            BTreeSet::from_iter(self.collections.iter().filter_map(Collection::history_version));
+        let is_foreign =
+            |it: &&Collection| versions.get(it.name()).is_some_and(|it| !held.contains(it));
+        let Some(collection) = self.collections.iter().find(is_foreign) else { return Ok(()) };
+        let message = format!(
+            "the savepoint holds another history of {collection}: name={:?}, history_version={}",
+            self.name,
+            versions[collection.name()]
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
+
     /// Returns whether one of its `scopes` has the collection `name`.
     pub fn has_in_scope(&self, name: &str) -> bool {
         self.scopes.iter().any(|scope| list_scopes(name).contains(&scope.as_str()))
@@ -152,20 +179,45 @@ impl Client {
     ///
     /// Fails with `NotFound` if it has expired, with `Invalid` if `time` is `At` a timestamp below its
     /// own, and with `Compacted` if a forced recovery has replaced the history of a collection. Once one
-    /// of its sources is dropped, any `time` but its own is `NotFound`.
+    /// of its sources is dropped, any `time` but its own is `NotFound`. An offset or a future time of a
+    /// source that has replaced another is `Compacted` too, and needs [`Self::advance_savepoint_with`].
     pub async fn advance_savepoint(
         &self,
         name: &str,
         time: ReadTime,
         ttl: Option<Duration>,
     ) -> Result<Savepoint> {
-        let (savepoint, _hold) = self.plan_savepoint_advance(name, time).await?;
-        let (name, since) = (name.to_owned(), savepoint.since);
+        let options = SavepointAdvanceOptions { ttl, ..Default::default() };
+        self.advance_savepoint_with(name, time, &options).await
+    }
+
+    /// Like [`Self::advance_savepoint`], with `options`, such as the history versions of `time`. Fails
+    /// with `Compacted` if the savepoint holds another history.
+    pub async fn advance_savepoint_with(
+        &self,
+        name: &str,
+        time: ReadTime,
+        options: &SavepointAdvanceOptions,
+    ) -> Result<Savepoint> {
+        let SavepointAdvanceOptions { ttl, ref history_versions, advance_id } = *options;
+        let (savepoint, _hold) = self.plan_savepoint_advance(name, time, history_versions).await?;
+        let (name, since, deadline) = (name.to_owned(), savepoint.since, self.get_deadline());
+        let token = match advance_id {
+            // This changes only the nonce.
+            Some(id) => id ^ u128::from(since.0),
+            None => self.fetch_catalog_token(deadline).await?,
+        };
         let collections = savepoint.collections.iter().map(Collection::id).collect();
         let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
-        self.change_catalog(mutation).await?;
+        self.send_catalog_mutation(token, mutation, &[], deadline).await?;
         let ttl = ttl.unwrap_or(savepoint.ttl);
         Ok(Savepoint { ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
+    }
+
+    /// Returns a new [`SavepointAdvanceOptions::advance_id`].
+    #[doc(hidden)]
+    pub async fn fetch_advance_id(&self) -> Result<IdempotencyToken> {
+        self.fetch_catalog_token(self.get_deadline()).await
     }
 
     /// Changes nothing, and returns the savepoint with the `since` that an advance to `time` would give
@@ -175,8 +227,10 @@ impl Client {
         &self,
         name: &str,
         time: ReadTime,
+        history_versions: &BTreeMap<String, u64>,
     ) -> Result<(Savepoint, ReadHold)> {
         let savepoint = self.find_savepoint(name).await?;
+        savepoint.check_history_versions(history_versions)?;
         match time {
             ReadTime::At(since) if since < savepoint.since => {
                 return Err(Error::invalid(format!(
@@ -185,9 +239,16 @@ impl Client {
                 )));
             }
             ReadTime::At(since) if since == savepoint.since => {}
-            // The offset may come from a later source of the same name, which the savepoint does not hold.
-            ReadTime::At(_) => {
-                drop(self.describe_live_collections(&select_sources(&savepoint.collections)).await?)
+            // The offset may come from a later or an earlier source of the same name.
+            ReadTime::At(since) => {
+                let sources = select_sources(&savepoint.collections);
+                let descriptions = self.describe_live_collections(&sources).await?;
+                let given = BTreeSet::from_iter(history_versions.values());
+                let ambiguous = sources.iter().zip(descriptions).filter(|(_, state)| {
+                    state.is_replacement && !given.contains(&state.history_version)
+                });
+                let bounds = Vec::from_iter(ambiguous.map(|(source, _)| (source, since)));
+                self.check_unversioned_bounds(&bounds).await?;
             }
             _ => drop(self.describe_live_collections(&savepoint.collections).await?),
         }

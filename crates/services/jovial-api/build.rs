@@ -72,6 +72,8 @@ const OMITTED_DEFAULT_FIELDS: &[&str] = &[
     "jovial.v1.Precondition.absent",
     "jovial.v1.CommitRequest.is_continued",
     "jovial.v1.CommitRequest.key_created_at",
+    "jovial.v1.Savepoint.advance_id",
+    "jovial.v1.AdvanceSavepointRequest.advance_id",
 ];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.

@@ -257,19 +257,24 @@ class Client:
         end: Data | None = None,
         timestamp: int | None = None,
         freshness: Freshness = "latest",
+        history_version: int | None = None,
     ) -> SnapshotSplit:
         """Splits the keys in `start..end` into at most `count` targets of about equal size.
 
         A scan of one reads only its own rows. The call takes no hold, so hold `timestamp` first.
+        `history_version` is as in `read`.
         """
         require_arguments(collection=collection, count=count)
+        versions = dict(get_history_versions(timestamp))
+        if history_version is not None:
+            versions[collection] = history_version
         request = api.SplitSnapshotRequest(
             collection=collection,
             count=count,
             range=encode_target(Target(collection, start=start, end=end)).range,
             timestamp=timestamp,
             freshness=f"FRESHNESS_{freshness.upper()}",
-            history_versions=get_history_versions(timestamp),
+            history_versions=versions,
         )
         _, response = self._connection.query(request, api.SplitSnapshotResponse)
         targets = [
@@ -364,12 +369,16 @@ class Client:
         freshness: Freshness = "latest",
         ttl_ms: int | None = None,
     ) -> Savepoint:
-        """Moves the savepoint forward, and restarts its time to live, which `ttl_ms` replaces."""
+        """Moves the savepoint forward, and restarts its time to live, which `ttl_ms` replaces.
+
+        An offset of a source that has replaced another must be a `Position`.
+        """
         request = api.AdvanceSavepointRequest(
             name=name,
             timestamp=timestamp,
             freshness=f"FRESHNESS_{freshness.upper()}",
             ttl_ms=ttl_ms,
+            history_versions=get_history_versions(timestamp),
         )
         return advance_savepoint(self._connection, request)
 

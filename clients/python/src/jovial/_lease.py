@@ -1,6 +1,5 @@
 """Leases, elections, and the holds and write handles under them."""
 
-import contextlib
 import itertools
 import threading
 import time
@@ -9,6 +8,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Self, TypeVar
 
 from jovial._connection import (
+    MAX_RETRY_DELAY_SECS,
     TRANSIENT_ERRORS,
     Connection,
     Response,
@@ -54,30 +54,45 @@ class LeaseRoute(Route):
         self.connection, self.session, self.grant = connection, session, grant
         self.timeout, self.lease_handle = connection.timeout, grant.lease
         self.has_ended = threading.Event()
+        """Set once no write under the lease can take effect."""
+        self._is_closing = False
         self._hold_lock = threading.RLock()
         self._hold_sequences = itertools.count(1)
         self._parent = parent
         self._children: list[weakref.ref[LeaseRoute]] = []
-        if parent is not None:
-            parent._add_child(self)
         self._interval_secs = grant.renew_interval_ms / 1000
         self._answered_at = self._active_at = time.monotonic()
+        if parent is not None:
+            parent._add_child(self)
         start_thread(_renew_until_ended, weakref.ref(self), self.has_ended, self._interval_secs)
 
     def _add_child(self, child: "LeaseRoute") -> None:
         self._children.append(weakref.ref(child, self._children.remove))
+        child._is_closing = self._is_closing
         if self.has_ended.is_set():
             child._mark_ended()
 
+    def _list_family(self) -> list["LeaseRoute"]:
+        """Lists this lease and its descendants, whose renewals keep it in its session too."""
+        children = [child for reference in list(self._children) if (child := reference())]
+        return [self, *(route for child in children for route in child._list_family())]
+
     def _mark_ended(self) -> None:
-        """Also ends the children, whose renewals would keep this lease in its session."""
         self.has_ended.set()
-        for reference in list(self._children):
-            if child := reference():
-                child._mark_ended()
+        for route in self._list_family():
+            route.has_ended.set()
+
+    def _get_remaining_secs(self) -> float:
+        """Returns the time until the lease has ended if its session is silent, or never told."""
+        answered_at = max(route._answered_at for route in self._list_family())
+        # A session closes an unrenewed child after two durations, and it expires after a third.
+        timeout_secs = self.grant.timeout_ms / 1000 * (1 if self._parent is None else 2)
+        return max(answered_at + timeout_secs - time.monotonic(), 0)
 
     def check_lease(self) -> None:
-        if self.has_ended.is_set():
+        if self._is_closing:
+            self.has_ended.wait(self._get_remaining_secs())
+        if self._is_closing or self.has_ended.is_set():
             raise FencedError(f"lease {self.grant.lease_id} has ended")
 
     def select_session(self) -> Session:
@@ -109,13 +124,31 @@ class LeaseRoute(Route):
         return self.retry_change(send_change)
 
     def close(self) -> None:
+        """Returns once the session has confirmed the end of the lease, or it has expired."""
+        self._is_closing = True
+        for route in self._list_family():
+            route._is_closing = True
+        while not self.has_ended.is_set() and (remaining_secs := self._get_remaining_secs()):
+            if self._request_close(remaining_secs):
+                break
+            self.has_ended.wait(min(MAX_RETRY_DELAY_SECS, self._get_remaining_secs()))
         self._mark_ended()
-        with contextlib.suppress(JovialError):
-            request = control.CloseLeaseRequest(lease=self.lease_handle)
-            self.session.call(request, control.CloseLeaseResponse, self._interval_secs)
+
+    def _request_close(self, timeout: float) -> bool:
+        """Returns whether a repeat is of no use."""
+        request = control.CloseLeaseRequest(lease=self.lease_handle)
+        try:
+            self.session.call(request, control.CloseLeaseResponse, timeout, is_repeatable=False)
+        except JovialError as error:
+            return not isinstance(error, TRANSIENT_ERRORS)
+        return True
 
     def renew_lease(self) -> None:
         """Closes the lease if it has ended, or if its session cannot serve it."""
+        if self._is_closing:
+            # The caller of `close` may have been interrupted.
+            self.close()
+            return
         request = control.RenewLeaseRequest(lease=self.lease_handle)
         timeout_secs = self.grant.timeout_ms / 1000
         try:
@@ -133,8 +166,11 @@ class LeaseRoute(Route):
         now = time.monotonic()
         is_cut_off = self._answered_at - self._active_at > INACTIVE_TIMEOUT_SECS
         if is_cut_off or now - self._answered_at > timeout_secs:
+            # The lease token has run out, and the close keeps the session from using another.
             self.connection.leave_session(self.session)
-            self.close()
+            self._is_closing = True
+            self._request_close(min(MAX_RETRY_DELAY_SECS, self._interval_secs))
+            self._mark_ended()
 
 
 def _renew_until_ended(
@@ -143,6 +179,14 @@ def _renew_until_ended(
     while not has_ended.wait(interval_secs) and (route := reference()):
         route.renew_lease()
         del route
+
+
+def _collect_history_versions(sinces: Mapping[str, int]) -> dict[str, int]:
+    return {
+        name: version
+        for name, since in sinces.items()
+        if (version := get_history_versions(since).get(name)) is not None
+    }
 
 
 class Lease:
@@ -165,11 +209,14 @@ class Lease:
         self.close()
 
     def close(self) -> None:
-        """Ends the lease and its children. Never raises: a lease that is not renewed expires."""
+        """Ends the lease and its children, and waits until no write under them can take effect.
+
+        Never raises. If the session does not answer, it waits until the lease has expired.
+        """
         self._route.close()
 
     def wait_until_ended(self, timeout: float | None = None) -> bool:
-        """Returns whether the lease was fenced or closed within `timeout` seconds."""
+        """Returns whether, within `timeout` seconds, no write can take effect any more."""
         return self._route.has_ended.wait(timeout)
 
     def campaign(self, role: str, *, timeout: float | None = None) -> "Leadership":
@@ -223,17 +270,13 @@ class Lease:
         """Holds each collection at its timestamp, and returns where each is held.
 
         A timestamp below the since raises `CompactedError`, or with `at_least` becomes the since.
+        An offset other than 0 must be a `Position`.
         """
-        versions = {
-            name: version
-            for name, since in sinces.items()
-            if (version := get_history_versions(since).get(name)) is not None
-        }
         request = control.AddHoldsRequest(
             lease=self._route.lease_handle,
             sinces=sinces,
             at_least=at_least,
-            history_versions=versions,
+            history_versions=_collect_history_versions(sinces),
         )
         try:
             response = self._route.change_holds(request, control.AddHoldsResponse)
@@ -246,8 +289,15 @@ class Lease:
         }
 
     def downgrade_holds(self, sinces: Mapping[str, int]) -> None:
-        """Raises the holds on these collections. A lower timestamp changes nothing."""
-        request = control.DowngradeHoldsRequest(lease=self._route.lease_handle, sinces=sinces)
+        """Raises the holds on these collections. A lower timestamp changes nothing.
+
+        An offset of a source that has replaced another must be a `Position`.
+        """
+        request = control.DowngradeHoldsRequest(
+            lease=self._route.lease_handle,
+            sinces=sinces,
+            history_versions=_collect_history_versions(sinces),
+        )
         self._route.change_holds(request, control.DowngradeHoldsResponse)
 
     def set_hold_lags(self, lags_ms: Mapping[str, int]) -> None:

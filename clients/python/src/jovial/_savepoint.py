@@ -32,15 +32,19 @@ def decode_savepoint(message: api.Savepoint) -> Savepoint:
 
 
 def advance_savepoint(connection: Connection, request: api.AdvanceSavepointRequest) -> Savepoint:
-    """Picks the timestamp first, since a late copy of an advance to a given one moves nothing."""
-    if request.HasField("timestamp") and not request.HasField("ttl_ms"):
-        return decode_savepoint(connection.repeat_change(request, api.Savepoint))
+    """Picks the timestamp and an id first, with which a late copy of the advance has no effect."""
     dry_run = api.AdvanceSavepointRequest(is_dry_run=True)
     dry_run.MergeFrom(request)
     dry_run.ClearField("ttl_ms")
     _, plan = connection.query(dry_run, api.Savepoint)
+    advance_id = plan.advance_id
     while True:
-        advance = api.AdvanceSavepointRequest(name=request.name, timestamp=plan.since)
+        advance = api.AdvanceSavepointRequest(
+            name=request.name,
+            timestamp=plan.since,
+            history_versions=plan.history_versions,
+            advance_id=advance_id,
+        )
         send_advance = connection.repeat_change
         if request.HasField("ttl_ms") and request.ttl_ms != plan.ttl_ms:
             # A late copy would replace the time to live of a later call, so it is not repeated.

@@ -337,7 +337,24 @@ impl Client {
         let handles = self.choose_usable_versions(positions).await?;
         let positions = handles.iter().zip(positions).map(|(handle, (_, at))| (handle, *at));
         positions.clone().try_for_each(|(handle, at)| handle.check_name_since(at))?;
-        let selected = self.select_off_timeline(positions.collect(), MAX_UNVERSIONED_LEAD).await?;
+        self.refuse_off_timeline(positions.collect()).await
+    }
+
+    /// Fails with `Compacted` if one of `positions`, which came without a history version, needs one.
+    /// The lowest and the highest timestamp need none as the bound of a hold: they mean all and nothing.
+    #[doc(hidden)]
+    pub async fn check_unversioned_bounds(
+        &self,
+        positions: &[(&Collection, Timestamp)],
+    ) -> Result<()> {
+        let bounds =
+            positions.iter().filter(|(_, at)| ![Timestamp::MIN, Timestamp::MAX].contains(at));
+        let bounds = Vec::from_iter(bounds.map(|(it, at)| (it.with_history_version(None), *at)));
+        Box::pin(self.refuse_off_timeline(bounds.iter().map(|(it, at)| (it, *at)).collect())).await
+    }
+
+    async fn refuse_off_timeline(&self, positions: Vec<(&Collection, Timestamp)>) -> Result<()> {
+        let selected = self.select_off_timeline(positions, MAX_UNVERSIONED_LEAD).await?;
         let Some((source, timestamp)) = selected.first() else { return Ok(()) };
         let message = format!(
             "an offset, a time before the cluster's creation or a time ahead of the present needs \

@@ -68,6 +68,8 @@ pub struct ListenOptions {
     /// For a start at a given timestamp: the [`Listen::history_version`] under which that timestamp
     /// was read. The listen fails with `Compacted` if the targets have another. With `None`, the default,
     /// it also fails wherever the timestamp may come from another history of a source.
+    /// A snapshot at `Latest` or `Freshest` ignores any version but the current one, with which the
+    /// listen also delivers a source's rows that are ahead of the present.
     pub history_version: Option<u64>,
     /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its

@@ -208,8 +208,15 @@ class AddHoldsResponse(_message.Message):
     def __init__(self, sinces: _Optional[_Mapping[str, int]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class DowngradeHoldsRequest(_message.Message):
-    __slots__ = ("lease", "sinces", "sequence")
+    __slots__ = ("lease", "sinces", "sequence", "history_versions")
     class SincesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -219,10 +226,12 @@ class DowngradeHoldsRequest(_message.Message):
     LEASE_FIELD_NUMBER: _ClassVar[int]
     SINCES_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     lease: int
     sinces: _containers.ScalarMap[str, int]
     sequence: int
-    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class DowngradeHoldsResponse(_message.Message):
     __slots__ = ()

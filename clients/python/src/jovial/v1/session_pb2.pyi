@@ -472,7 +472,7 @@ class ReleaseHoldResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Savepoint(_message.Message):
-    __slots__ = ("name", "since", "collections", "history_versions", "ttl_ms", "remaining_ttl_ms", "is_outdated")
+    __slots__ = ("name", "since", "collections", "history_versions", "ttl_ms", "remaining_ttl_ms", "is_outdated", "advance_id")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -487,6 +487,7 @@ class Savepoint(_message.Message):
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     REMAINING_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     IS_OUTDATED_FIELD_NUMBER: _ClassVar[int]
+    ADVANCE_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     since: int
     collections: _containers.RepeatedScalarFieldContainer[str]
@@ -494,7 +495,8 @@ class Savepoint(_message.Message):
     ttl_ms: int
     remaining_ttl_ms: int
     is_outdated: bool
-    def __init__(self, name: _Optional[str] = ..., since: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., ttl_ms: _Optional[int] = ..., remaining_ttl_ms: _Optional[int] = ..., is_outdated: _Optional[bool] = ...) -> None: ...
+    advance_id: str
+    def __init__(self, name: _Optional[str] = ..., since: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., ttl_ms: _Optional[int] = ..., remaining_ttl_ms: _Optional[int] = ..., is_outdated: _Optional[bool] = ..., advance_id: _Optional[str] = ...) -> None: ...
 
 class CreateSavepointRequest(_message.Message):
     __slots__ = ("name", "collections", "ttl_ms", "timestamp", "freshness", "history_versions")
@@ -520,18 +522,29 @@ class CreateSavepointRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class AdvanceSavepointRequest(_message.Message):
-    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run")
+    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run", "history_versions", "advance_id")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     NAME_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     IS_DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    ADVANCE_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     timestamp: int
     freshness: Freshness
     ttl_ms: int
     is_dry_run: bool
-    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    advance_id: str
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., advance_id: _Optional[str] = ...) -> None: ...
 
 class GetSavepointRequest(_message.Message):
     __slots__ = ("name",)

@@ -88,10 +88,10 @@ struct TimeArguments {
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp, group = "timestamp")]
     at: Option<Timestamp>,
     /// Read at the latest timestamp that needs no wait for a source or a view
-    #[arg(long, conflicts_with = "at")]
+    #[arg(long, conflicts_with = "at", group = "timestamp")]
     freshest: bool,
     /// The history version that came with the given timestamp. A source needs it at an offset, before
-    /// the cluster's creation, and ahead of the present
+    /// the cluster's creation, and ahead of the present. With --freshest, the current one also reads ahead
     #[arg(long, value_name = "VERSION", requires = "timestamp")]
     history_version: Option<u64>,
 }

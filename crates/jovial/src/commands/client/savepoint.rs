@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use clap::Subcommand;
 use jovial_client::diagnosis::{SavepointReport, format_duration, join_values};
-use jovial_client::{Client, Collection, CollectionKind, ReadTime, Savepoint, Timestamp};
+use jovial_client::{
+    Client, Collection, CollectionKind, ReadTime, Savepoint, SavepointAdvanceOptions, Timestamp,
+};
 use serde_json::json;
 
 use super::parse_timestamp;
@@ -37,6 +39,9 @@ pub enum Command {
         /// Its new timestamp [default: the latest that is readable]
         #[arg(long, visible_alias = "to", value_name = "TIMESTAMP", value_parser = parse_timestamp)]
         at: Option<Timestamp>,
+        /// The history version of that timestamp, as in `jovial read`
+        #[arg(long, value_name = "VERSION", requires = "at")]
+        history_version: Option<u64>,
         /// Replace its time to live
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         ttl: Option<Duration>,
@@ -76,10 +81,17 @@ impl Command {
                     client.create_savepoint(&savepoint, &collections, time, ttl).await?,
                 )?;
             }
-            Self::Advance { savepoint, at, ttl } => {
-                let time =
-                    choose_hold_time(&client.find_savepoint(&savepoint).await?.collections, at);
-                print_savepoint(client.advance_savepoint(&savepoint, time, ttl).await?)?;
+            Self::Advance { savepoint, at, history_version, ttl } => {
+                let collections = client.find_savepoint(&savepoint).await?.collections;
+                let time = choose_hold_time(&collections, at);
+                let mut options = SavepointAdvanceOptions { ttl, ..Default::default() };
+                if let Some(combined) = history_version {
+                    for handle in client.apply_history_version(&collections, combined).await? {
+                        let entry = handle.history_version().map(|it| (handle.name().into(), it));
+                        options.history_versions.extend(entry);
+                    }
+                }
+                print_savepoint(client.advance_savepoint_with(&savepoint, time, &options).await?)?;
             }
             Self::List { tenant } => {
                 let prefix = tenant.map(|tenant| tenant + "/").unwrap_or_default();

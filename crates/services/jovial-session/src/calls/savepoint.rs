@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jovial_api as api;
-use jovial_client::{Collection, Result, Savepoint};
+use jovial_client::{Collection, Error, Result, Savepoint, SavepointAdvanceOptions};
 
 use super::history::{apply_history_versions, list_history_versions};
 use super::{check_entry_count, to_read_time};
@@ -37,11 +37,20 @@ impl Session {
     ) -> Result<api::Savepoint> {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
+        let api::AdvanceSavepointRequest { name, history_versions, .. } = request;
+        if request.is_dry_run {
+            let plan = self.client.plan_savepoint_advance(&name, time, &history_versions);
+            let (savepoint, _) = plan.await.map_err(translate_fenced)?;
+            let advance_id = format!("{:x}", self.client.fetch_advance_id().await?);
+            return Ok(api::Savepoint { advance_id, ..to_api_savepoint(caller, savepoint) });
+        }
+        let parse_id = || u128::from_str_radix(&request.advance_id, 16);
+        let advance_id = (!request.advance_id.is_empty()).then(parse_id).transpose();
+        let advance_id =
+            advance_id.map_err(|_| Error::invalid("advance_id is not that of a dry run"))?;
         let ttl = request.ttl_ms.map(Duration::from_millis);
-        let savepoint = match request.is_dry_run {
-            true => self.client.plan_savepoint_advance(&request.name, time).await.map(|(it, _)| it),
-            false => self.client.advance_savepoint(&request.name, time, ttl).await,
-        };
+        let options = SavepointAdvanceOptions { ttl, history_versions, advance_id };
+        let savepoint = self.client.advance_savepoint_with(&name, time, &options).await;
         Ok(to_api_savepoint(caller, savepoint.map_err(translate_fenced)?))
     }
 
@@ -91,5 +100,6 @@ fn to_api_savepoint(caller: &Caller, savepoint: Savepoint) -> api::Savepoint {
         ttl_ms: ttl.as_millis() as u64,
         remaining_ttl_ms: remaining_ttl.as_millis() as u64,
         is_outdated,
+        advance_id: String::new(),
     }
 }

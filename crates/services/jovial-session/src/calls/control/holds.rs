@@ -15,7 +15,7 @@ use super::lease::translate_closed;
 use super::watch::WATCHED_ENTRY_BYTES;
 use crate::access::Caller;
 use crate::budget::Permit;
-use crate::calls::history::{HistoryVersions, apply_history_versions};
+use crate::calls::history::apply_history_versions;
 use crate::calls::{check_entry_count, retry_stale_names};
 use crate::limits::{MAX_CHANGED_COLLECTIONS, TARGET_OVERHEAD_BYTES};
 use crate::session::Session;
@@ -32,7 +32,16 @@ pub struct HoldSet {
 struct HeldName {
     collection: Collection,
     group_index: usize,
+    /// `None` for a table.
+    history: Option<SourceHistory>,
     _permit: Permit,
+}
+
+/// The history of a source at the time when it was held.
+#[derive(Clone, Copy)]
+struct SourceHistory {
+    version: u64,
+    is_replacement: bool,
 }
 
 struct HoldGroup {
@@ -40,6 +49,14 @@ struct HoldGroup {
     /// The uppers of `trailing_sources`. It subscribes to nothing while there is none.
     watch: Option<FrontierWatch>,
     trailing_sources: HashMap<Collection, Permit>,
+}
+
+impl SourceHistory {
+    fn check_version(self, source: &Collection, version: Option<u64>) -> Result<()> {
+        let Some(version) = version.filter(|it| *it != self.version) else { return Ok(()) };
+        let message = format!("source {source} has another history: history_version={version}");
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
 }
 
 impl HoldSet {
@@ -100,7 +117,13 @@ impl Session {
         let names = Vec::from_iter(sinces.keys());
         let collections = self.resolve_current_collections(caller, &names).await?;
         let collections = apply_history_versions(collections, history_versions);
-        let history_versions = self.fetch_source_versions(&collections).await?;
+        let histories = self.fetch_source_histories(&collections).await?;
+        // The response has the version, so an offset that came without one would get it by default.
+        if *at_least {
+            let bounds = collections.iter().zip(sinces.values().copied().map(Timestamp));
+            let unversioned = bounds.filter(|(it, _)| !history_versions.contains_key(it.name()));
+            self.client.check_unversioned_bounds(&Vec::from_iter(unversioned)).await?;
+        }
         let set = &mut *entry.lock_holds(request.sequence).await?;
         let translate = |error| translate_closed(error, &entry.lease, *handle);
         let unheld = names.iter().zip(&collections).filter(|(it, _)| !set.names.contains_key(**it));
@@ -120,10 +143,11 @@ impl Session {
             };
             let held_since = set.groups[group_index].hold.get_since(&collection);
             let since = Timestamp(*since).max(held_since.filter(|_| *at_least).unwrap_or_default());
+            let history = histories.get(collection.name()).copied();
             additions[group_index].push((
                 name,
                 since,
-                HeldName { collection, group_index, _permit: permit },
+                HeldName { collection, group_index, history, _permit: permit },
             ));
         }
         let mode = if *at_least { HoldMode::AtLeast } else { HoldMode::Exact };
@@ -142,26 +166,48 @@ impl Session {
                 set.names.insert(name.clone(), held);
             }
         }
+        let history_versions = histories.into_iter().map(|(name, it)| (name, it.version)).collect();
         Ok(api::AddHoldsResponse { sinces: granted, history_versions })
     }
 
     /// Call it before the sources are held, so that a later replacement refuses these versions. Fails
     /// with `compacted` if a handle has another version.
-    async fn fetch_source_versions(&self, collections: &[Collection]) -> Result<HistoryVersions> {
+    async fn fetch_source_histories(
+        &self,
+        collections: &[Collection],
+    ) -> Result<BTreeMap<String, SourceHistory>> {
         let sources = collections.iter().filter(|it| it.kind() == CollectionKind::Source);
         let sources = Vec::from_iter(sources.cloned());
         let descriptions = self.client.describe_collections(&sources).await?;
-        let versions = sources.iter().zip(descriptions).map(|(source, description)| {
-            match source.history_version().filter(|it| *it != description.history_version) {
-                None => Ok((source.name().to_owned(), description.history_version)),
-                Some(version) => {
-                    let message =
-                        format!("source {source} has another history: history_version={version}");
-                    Err(Error::new(ErrorKind::Compacted, message))
-                }
-            }
+        let histories = sources.iter().zip(descriptions).map(|(source, description)| {
+            let (version, is_replacement) =
+                (description.history_version, description.is_replacement);
+            let history = SourceHistory { version, is_replacement };
+            history.check_version(source, source.history_version())?;
+            Ok((source.name().to_owned(), history))
         });
-        versions.collect()
+        histories.collect()
+    }
+
+    /// Fails with `compacted` if a position of `request` may be from another history than the held one.
+    async fn check_downgrades(
+        &self,
+        set: &HoldSet,
+        request: &api::DowngradeHoldsRequest,
+    ) -> Result<()> {
+        let mut ambiguous = Vec::new();
+        for (name, since) in &request.sinces {
+            let Some(HeldName { collection, history: Some(history), .. }) = set.names.get(name)
+            else {
+                continue;
+            };
+            let version = request.history_versions.get(name).copied();
+            history.check_version(collection, version)?;
+            if version.is_none() && history.is_replacement {
+                ambiguous.push((collection, Timestamp(*since)));
+            }
+        }
+        self.client.check_unversioned_bounds(&ambiguous).await
     }
 
     pub async fn downgrade_holds(
@@ -172,6 +218,7 @@ impl Session {
         let entry = self.find_lease(caller, request.lease)?;
         let set = entry.lock_holds(request.sequence).await?;
         let sinces = set.resolve_names(&request.sinces, Timestamp)?;
+        self.check_downgrades(&set, &request).await?;
         for (group, sinces) in set.groups.iter().zip(sinces) {
             sinces.iter().for_each(|(collection, since)| group.hold.downgrade(collection, *since));
         }
