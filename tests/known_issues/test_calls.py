@@ -81,18 +81,17 @@ def test_refuse_delayed_commit_after_reported_fence(cluster, is_control, has_oth
     assert not is_reported or cluster.run_step("read", TABLE).body["rows"] == expected_rows
 
 
-@pytest.mark.known_issue("`--trust-clocks` misses the lead of a recovery after the backup")
-def test_restore_above_bound_of_forced_recovery(cluster, is_control):
+def test_restore_above_timestamps_of_forced_recovery(cluster, is_control):
     cluster.start_store()
     cluster.run_step("collection", "create", TABLE)
     backup = cluster.directory / "backup"
     cluster.run_command("backup", backup).require_success()
     if not is_control:
         replace_machines(cluster, [1, 2])
-        bound = int(time.time() * 1e6) + HOUR_MICROS
-        cluster.run_step("recover", "quorum", "--accept-risk", "--min-timestamp", bound)
+        cluster.run_step("recover", "quorum", "--accept-risk", "--trust-clocks")
         cluster.run_step("recover", "accept", "--all", "--accept-risk")
     lost_timestamp = cluster.upsert_rows(TABLE)
+    assert lost_timestamp < (time.time() + 1) * 1e6
 
     replace_machines(cluster, [0, 1, 2])
     cluster.run_step("init", "--from-backup", backup, "--trust-clocks")

@@ -179,7 +179,7 @@ pub struct NodeStatus {
     /// Its timeline replica restarted in the last seconds. A majority that needs it makes the
     /// timeline stall briefly and jump ahead.
     pub has_timeline_estimate: bool,
-    /// The highest of the timeline's ceiling and of its partitions' closed timestamps.
+    /// The highest of its partitions' closed timestamps, and of the time at which the ceiling was raised.
     pub highest_timestamp: Timestamp,
     /// Its partitions that were rebuilt, and wait for the end of `jovial recover quorum`.
     pub suspended_partitions: Vec<GroupId>,

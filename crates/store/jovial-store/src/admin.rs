@@ -216,7 +216,9 @@ fn list_suspended_partitions(plane: &mut DataPlane) -> Vec<GroupId> {
 
 fn get_highest_timestamp(plane: &mut DataPlane) -> Timestamp {
     let closed = plane.list_partition_stats().into_iter().map(|stats| stats.closed);
-    closed.fold(plane.link().timeline().ceiling(), Ord::max)
+    // A recovery adds the margin again, and would lead the clocks if it were included twice.
+    closed
+        .fold(plane.link().timeline().ceiling() - jovial_core::authority::CEILING_MARGIN, Ord::max)
 }
 
 /// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.

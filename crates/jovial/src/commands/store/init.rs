@@ -28,12 +28,13 @@ pub struct InitArgs {
     /// Follow it with `jovial restore`
     #[arg(long, value_name = "DIRECTORY")]
     from_backup: Option<PathBuf>,
-    /// State that since the backup, most clocks of its cluster were never ahead of this machine's.
+    /// State that since the backup, most clocks of its cluster were never ahead of this machine's, and
+    /// that `recover quorum` ran neither with --min-timestamp nor on a release before 0.7.0.
     /// On new or rebooted machines, --from-backup needs this or --min-timestamp
     #[arg(long, requires = "from_backup", conflicts_with = "min_timestamp")]
     trust_clocks: bool,
     /// Start timestamps and epochs above this. If this cluster replaces one whose clocks were ahead,
-    /// pass the present time plus the most that they can have been ahead
+    /// or whose recovery had a --min-timestamp, pass the present time plus the highest such lead
     #[arg(long, value_name = "MICROSECONDS")]
     #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
     min_timestamp: Option<u64>,
@@ -102,8 +103,9 @@ async fn check_timeline_is_known(
     Err(Error::invalid(format!(
         "nothing was changed. These machines have no record of the old cluster's last timestamps, so \
          pass either --trust-clocks, if since the backup most of its clocks were never ahead of this \
-         machine's, or --min-timestamp with the present time plus the most that they can have been \
-         ahead: estimated_timestamp={estimate}"
+         machine's and `recover quorum` ran neither with --min-timestamp nor on a release before 0.7.0, \
+         or --min-timestamp with the present time plus the most that those clocks, or the timeline \
+         after such a recovery, can have been ahead: estimated_timestamp={estimate}"
     )))
 }
 

@@ -27,4 +27,5 @@ mod v1;
 pub(crate) use leader::{AuthorityLeader, PauseDetector, estimate_tick_time};
 pub(crate) use release::ReleaseSet;
 pub use release::ReleaseUpdate;
-pub(crate) use state::{AuthorityState, CEILING_MARGIN};
+pub(crate) use state::AuthorityState;
+pub use state::CEILING_MARGIN;

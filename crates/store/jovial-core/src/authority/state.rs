@@ -25,8 +25,7 @@ use crate::control::{
 use crate::timeline::TimelineConfig;
 
 /// How far the ceiling is above the present.
-pub(crate) const CEILING_MARGIN: Duration =
-    DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
+pub const CEILING_MARGIN: Duration = DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
 /// The least excess of the timeline over the elapsed time that is reported as a jump.
 pub(super) const JUMP_THRESHOLD: Duration = Duration::from_secs(5);
 /// Leaves a counter room to rise without overflow. No backup has a floor near it.
