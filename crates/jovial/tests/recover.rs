@@ -208,6 +208,37 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
 }
 
 #[test]
+fn resume_above_the_ids_that_the_machine_of_an_older_disk_image_has_seen() {
+    let mut cluster = create_stopped_cluster();
+    let (directory, image) =
+        (cluster.get_data_directory(2).to_owned(), cluster.directory().join("image"));
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-a")
+            .args([&directory, &image])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let recover_and_create = |cluster: &mut TestCluster, count| {
+        restart_node(cluster, 2);
+        wipe_nodes(cluster, &[0, 1]);
+        recover_quorum(cluster);
+        let names = Vec::from_iter((0..count).map(|index| format!("new/{index}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let created = cluster.run(&[&["collection", "create"], &names[..]].concat());
+        (0..3).for_each(|index| wait_until_caught_up(cluster, index, &[0, 1, 2]));
+        cluster.nodes.iter_mut().for_each(|node| node.kill());
+        created.iter().map(|it| it["id"].as_u64().unwrap()).max().unwrap()
+    };
+    // The clock alone would pass these ids after 250 s.
+    let lost_id = recover_and_create(&mut cluster, 1000);
+    std::fs::remove_dir_all(&directory).and_then(|()| std::fs::rename(&image, &directory)).unwrap();
+    let new_id = recover_and_create(&mut cluster, 1);
+    assert!(new_id > lost_id, "new_id={new_id}, lost_id={lost_id}");
+}
+
+#[test]
 fn resume_above_the_given_timestamp() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);

@@ -91,6 +91,7 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
+        control.set_seen_collection(node.timestamp_marker.get_seen_collection(identity.cluster_id));
         let memory_limit_range = node.config.get_memory_limit_range();
         control.set_collection_memory(memory_limit_range.end() / STATE_SHARE_DIVISOR);
         let mut data = DataPlane::new(&create_config(), now, restored, topology);

@@ -61,8 +61,10 @@ impl HostedPlane for DataPlane {
     fn finish_batch(&self, member: &Member) {
         let (now, cluster_id) = (member.clock.read(), member.dialer.cluster_id);
         member.batching.measure_load(now.monotonic);
-        let result =
-            member.timestamp_marker.record_timeline(now, cluster_id, self.link().timeline());
+        let (marker, link) = (&member.timestamp_marker, self.link());
+        let result = marker.record_timeline(now, cluster_id, link.timeline()).and_then(|()| {
+            marker.record_collection(cluster_id, link.catalog().get_highest_collection())
+        });
         result.expect("the timestamp marker is allocated, so overwriting it succeeds");
     }
 }

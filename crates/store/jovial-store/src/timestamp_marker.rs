@@ -9,6 +9,8 @@
 //!
 //! Then comes a sample of the timeline, which every node takes, and which the machine's uptime dates.
 //! It shows a lead that the timeline may have kept after this node stopped.
+//!
+//! Last is the highest collection id that the node has seen, which an older image of its disk lacks.
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -19,14 +21,15 @@ use anyhow::{Context, Result, ensure};
 use jovial_core::Now;
 use jovial_core::timeline::{TimelineClient, ValueBound};
 use jovial_proto::admin::TimelineSample;
-use jovial_types::Timestamp;
+use jovial_types::{CollectionId, Timestamp};
 use nix::fcntl::OFlag;
 use nix::time::ClockId;
 use parking_lot::Mutex;
 
 const LOG_IDENTITY_OFFSET: u64 = 8;
 const SAMPLE_OFFSET: u64 = 16;
-const FIELD_COUNT: usize = 7;
+const COLLECTION_OFFSET: u64 = 56;
+const FIELD_COUNT: usize = 9;
 /// How far the timeline advances between two samples.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -43,6 +46,8 @@ struct State {
     sample: TimelineSample,
     /// The uptime at which `sample` was taken.
     sampled_at: Duration,
+    /// A cluster, and the highest collection id that the node has seen in it.
+    seen_collection: (u64, CollectionId),
 }
 
 pub struct TimestampMarker {
@@ -67,13 +72,24 @@ impl TimestampMarker {
             file.read_at(&mut bytes, 0)?;
             // A full file system then fails the start, and not a later write.
             file.write_all_at(&bytes, 0)?;
-            let [bound, log_identity, cluster_id, timestamp, generation, majority, uptime] =
-                std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+            let [
+                bound,
+                log_identity,
+                cluster_id,
+                timestamp,
+                generation,
+                majority,
+                uptime,
+                collection_cluster_id,
+                collection_id,
+            ] = std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
             let bound = ValueBound { timestamp: Timestamp(bound), is_complete: false };
             let (timestamp, age) = (Timestamp(timestamp), Duration::ZERO);
             let sample = TimelineSample { cluster_id, timestamp, age, generation, majority };
             let sampled_at = Duration::from_micros(uptime);
-            Ok(Self { file, state: Mutex::new(State { bound, log_identity, sample, sampled_at }) })
+            let seen_collection = (collection_cluster_id, CollectionId(collection_id as u32));
+            let state = State { bound, log_identity, sample, sampled_at, seen_collection };
+            Ok(Self { file, state: Mutex::new(state) })
         };
         open().with_context(|| format!("cannot open the timestamp marker {}", path.display()))
     }
@@ -89,6 +105,21 @@ impl TimestampMarker {
         let state = self.state.lock();
         let age = read_uptime().checked_sub(state.sampled_at)?;
         (state.sample.timestamp > Timestamp::MIN).then_some(TimelineSample { age, ..state.sample })
+    }
+
+    /// Returns the highest id that `record_collection` has got for `cluster_id`, or 0.
+    pub fn get_seen_collection(&self, cluster_id: u64) -> CollectionId {
+        let (recorded_cluster_id, id) = self.state.lock().seen_collection;
+        if recorded_cluster_id == cluster_id { id } else { CollectionId::default() }
+    }
+
+    pub fn record_collection(&self, cluster_id: u64, id: CollectionId) -> std::io::Result<()> {
+        if id <= self.get_seen_collection(cluster_id) {
+            return Ok(());
+        }
+        self.state.lock().seen_collection = (cluster_id, id);
+        let fields = [cluster_id, id.0.into()].map(u64::to_le_bytes);
+        self.file.write_all_at(fields.as_flattened(), COLLECTION_OFFSET)
     }
 
     /// Returns the bound on the earlier processes of the node whose open log has `log_identity`.

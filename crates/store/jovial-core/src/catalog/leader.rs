@@ -536,13 +536,19 @@ fn get_new_collections(mutation: &CatalogMutation) -> &[NewCollection] {
 
 /// Returns the first action after a forced quorum or a vouch.
 fn plan_recovery(state: &CatalogState, context: &Context) -> Action {
-    if context.topology.version <= state.view.topology().version {
-        let is_forced = context.host.is_sole_survivor(GroupId::CATALOG);
-        return if is_forced { Action::Recover } else { Action::RecoverAfterVouch };
+    let topology = (context.topology.version > state.view.topology().version).then(|| {
+        let mut topology = context.topology.clone();
+        topology.groups.iter_mut().for_each(|placement| placement.leader_hint = None);
+        topology
+    });
+    let has_missed_ids = context.seen_collection > state.last_collection
+        && context.cluster_version.to_stored_version() >= crate::control::StoredVersion::V6 as u8;
+    match topology {
+        None if !context.host.is_sole_survivor(GroupId::CATALOG) => Action::RecoverAfterVouch,
+        _ if has_missed_ids => Action::RecoverAboveCollection(context.seen_collection, topology),
+        None => Action::Recover,
+        Some(topology) => Action::RecoverWithTopology(topology),
     }
-    let mut topology = context.topology.clone();
-    topology.groups.iter_mut().for_each(|placement| placement.leader_hint = None);
-    Action::RecoverWithTopology(topology)
 }
 
 /// Returns `None` if a long poll should go on waiting.

@@ -92,6 +92,9 @@ pub(super) enum Action {
     ClearUnerasedNodes(Vec<NodeId>),
     FinishRenames(AppliedRenames),
     AddTraffic(TrafficReports),
+    /// Like `Recover`, or `RecoverWithTopology`, after the leader's machine has seen this id, which the
+    /// catalog lacks. From stored version 6.
+    RecoverAboveCollection(CollectionId, Option<Topology>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -254,6 +257,13 @@ impl CatalogState {
                 self.recover_after_loss(version, timestamp, topology.version);
                 let message = "took the nodes and the groups from a node's topology".to_owned();
                 self.commit_topology(timestamp, topology, message);
+            }
+            Action::RecoverAboveCollection(CollectionId(seen_id), topology) => {
+                let action = topology.map_or(Action::Recover, Action::RecoverWithTopology);
+                self.apply_command(version, Command { timestamp, action })?;
+                self.last_collection.0 =
+                    self.last_collection.0.max(seen_id.saturating_add(ID_SKIP));
+                self.move_id_floor = self.last_collection.0;
             }
             Action::Reconcile(reconciliation) => {
                 if self.view.recovery_version() == Some(reconciliation.recovery_version) {

@@ -220,6 +220,11 @@ impl CatalogView {
         self.tenant_sizes.get(&tenant).map_or(0, |size| size.name_count)
     }
 
+    /// Returns the highest id that has an entry, or 0.
+    pub fn get_highest_collection(&self) -> CollectionId {
+        self.collections.keys().next_back().copied().unwrap_or_default()
+    }
+
     /// Iterates in order of id, with the dropped collections.
     pub fn iter_collections(&self) -> impl ExactSizeIterator<Item = &CollectionEntry> {
         self.collections.values()

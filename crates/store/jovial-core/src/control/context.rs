@@ -20,6 +20,8 @@ pub(crate) struct Context<'a> {
     /// See [`crate::control::write_version`].
     pub cluster_version: &'a mut ClusterVersion,
     pub bootstrap: Option<&'a Bootstrap>,
+    /// See [`crate::control::ControlPlane::set_seen_collection`].
+    pub seen_collection: jovial_types::CollectionId,
     pub outputs: &'a mut Vec<Output>,
 }
 

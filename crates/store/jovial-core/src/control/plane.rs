@@ -9,7 +9,7 @@ use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{
     AuthorityRequest, Bootstrap, ControlRequest, ControlResponse, Topology,
 };
-use jovial_types::{ClusterVersion, GroupId, NodeId, Timestamp};
+use jovial_types::{ClusterVersion, CollectionId, GroupId, NodeId, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -68,6 +68,7 @@ struct Shared {
     topology: Topology,
     cluster_version: ClusterVersion,
     bootstrap: Option<Bootstrap>,
+    seen_collection: CollectionId,
 }
 
 /// The state machines, and their leaders' memory.
@@ -112,6 +113,7 @@ impl ControlPlane {
             topology: Topology::default(),
             cluster_version: ClusterVersion::OLDEST,
             bootstrap,
+            seen_collection: CollectionId::default(),
         };
         shared.adopt_topology(&topology);
         Self {
@@ -136,6 +138,12 @@ impl ControlPlane {
     /// Sets the memory that this node, as the catalog's leader, lets all collections take. Call it before the first `poll`.
     pub fn set_collection_memory(&mut self, limit_bytes: u64) {
         self.groups.collection_memory = CollectionMemory::new(limit_bytes);
+    }
+
+    /// Sets the highest id that this machine has seen in the cluster, which its disk may lack. A forced recovery
+    /// of the catalog from this node resumes above it. Call it before the first `poll`.
+    pub fn set_seen_collection(&mut self, id: CollectionId) {
+        self.shared.seen_collection = id;
     }
 
     /// Makes the catalog evict outcomes early, for simulations. Every node of a cluster needs the same
@@ -326,7 +334,8 @@ impl Plane for ControlPlane {
 
 impl Shared {
     fn create_context<'a>(&'a mut self, now: Now, outputs: &'a mut Vec<Output>) -> Context<'a> {
-        let Self { node, host, random, topology, cluster_version, bootstrap } = self;
+        let Self { node, host, random, topology, cluster_version, bootstrap, seen_collection } =
+            self;
         Context {
             node: *node,
             now,
@@ -335,6 +344,7 @@ impl Shared {
             topology,
             cluster_version,
             bootstrap: bootstrap.as_ref(),
+            seen_collection: *seen_collection,
             outputs,
         }
     }
