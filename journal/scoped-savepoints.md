@@ -28,5 +28,3 @@ The manifests keep format 1. Release 0.6.0 ignores the new fields, and takes a g
 
 - Quotas and settings change in the catalog, which has no timestamp of the timeline. A restore has those of the end of its segment, which after an outage is the
   resumption. An exact answer needs the mutations to carry a timestamp, and the catalog to keep the replaced values. Test: `restore_the_quota_of_the_timestamp`.
-- Each partition stamps a publication itself, so for some milliseconds the store, and so the backup, has a part of one restore. The entries would have to name
-  their publication. Test: `restore_all_or_none_of_the_collections_of_a_publication`.

@@ -6,8 +6,8 @@
 
 **Cause.** The check took every insertion for a row that the table should still have.
 
-**Fix.** A file with a retraction among its skipped rows is not checked, since net counts would need memory for the whole file. So its repeat after a truncation is skipped.
+**Fix.** The check uses net counts, from an external sort: see [import-after-truncation.md](import-after-truncation.md).
 
-**Test.** `refuse_to_skip_imported_rows_of_which_the_table_has_none`.
+**Test.** `refuse_to_skip_imported_rows_that_later_writes_have_undone`.
 
-**Cost.** None.
+**Cost.** The sort.

@@ -74,7 +74,6 @@ def test_release_history_with_short_max_hold(cluster, is_control):
     assert is_compacted_soon(cluster)
 
 
-@pytest.mark.known_issue("the restore of a table adds none of the saved keys that wrote it")
 def test_apply_saved_key_once_after_restore_of_its_table(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -93,7 +92,6 @@ def test_apply_saved_key_once_after_restore_of_its_table(cluster, is_control):
     assert count_rows(cluster, ORDERS) == {"first": 1}
 
 
-@pytest.mark.known_issue("a restore keeps only the table of keys that its backup was taken from")
 def test_keep_later_keys_in_restore_of_tenant_into_restored_cluster(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -109,7 +107,6 @@ def test_keep_later_keys_in_restore_of_tenant_into_restored_cluster(cluster, is_
     assert restore.require_success("already_exists").is_ok
 
 
-@pytest.mark.known_issue("a restored cluster does not know which names its origin had used")
 def test_refuse_restored_stream_on_recreated_table(cluster, is_control):
     def commit_lines(line_count):
         lines = "".join(format_line([build_write(ORDERS, f"k{it}")]) for it in range(line_count))

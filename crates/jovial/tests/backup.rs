@@ -40,9 +40,11 @@ impl Files {
     }
 }
 
-/// Commits the first row of [`Files::write_rows`], since progress counts only beside some of its rows.
-fn commit_first_row(cluster: &TestCluster, table: &str) {
-    cluster.commit_row(table, &format!("{:08}", 0), &format!("{:0200}", 0));
+/// Commits the first `row_count` rows of [`Files::write_rows`], since progress counts only beside its rows.
+fn commit_first_rows(cluster: &TestCluster, table: &str, row_count: u32) {
+    for index in 0..row_count {
+        cluster.commit_row(table, &format!("{:08}", index / 2), &format!("{index:0200}"));
+    }
 }
 
 async fn open_lease(addresses: &[String]) -> Lease {
@@ -672,12 +674,13 @@ fn continue_an_import_of_an_earlier_release() {
     cluster.run(&["collection", "create", "acme/orders", "acme/_imports"]);
     let table_id = &cluster.run(&["collection", "show", "acme/orders"])[0]["id"];
     cluster.commit_row("acme/_imports", &format!("{table_id}/{file_hash}/"), "3");
-    commit_first_row(&cluster, "acme/orders");
+    commit_first_rows(&cluster, "acme/orders", 3);
     for expected_count in [3, 4] {
         let summary = cluster.run(&["import", "acme/orders", &rows]);
         assert_eq!(summary[0]["skipped_row_count"], expected_count);
     }
-    assert_eq!(count_rows(&cluster, "acme/orders"), 2);
+    let expected = get_contents(&cluster.run(&["checksum", "other/orders"]));
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/orders"])), expected);
 }
 
 #[test]
@@ -1057,7 +1060,8 @@ fn restore_a_table_beside_unchanged_keys_and_keep_the_quota() {
     // Another table of keys may lack the saved ones.
     cluster.run(&["collection", "drop", "acme/_idempotency"]);
     cluster.run(&["collection", "create", "acme/_idempotency"]);
-    cluster.run_with_input(&restore, "").expect_error("already_exists");
+    cluster.run(&restore);
+    assert_eq!(cluster.read_keys("acme/_idempotency"), ["key"]);
 }
 
 #[test]
@@ -1266,7 +1270,7 @@ fn keep_the_later_import_progress_of_a_skipped_table() {
     old.run(&["collection", "create", "acme/orders"]);
     let table_id = &old.run(&["collection", "show", "acme/orders"])[0]["id"];
     old.commit_row("acme/_imports", &format!("{table_id}@{key_suffix}"), "1");
-    commit_first_row(&old, "acme/orders");
+    commit_first_rows(&old, "acme/orders", 1);
     // The view lacks its input, so the restore stays unfinished, and a repeat skips a changed table.
     create_view(&old, "acme/all", "sales/orders");
     old.run(&["backup", &backup]);
@@ -1476,7 +1480,7 @@ fn restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table(
     for key in &keys {
         cluster.commit_row("acme/_imports", key, "3");
     }
-    commit_first_row(&cluster, "acme/orders");
+    commit_first_rows(&cluster, "acme/orders", 3);
     for backup in ["first", "second"].map(|name| files.get_path(name)) {
         cluster.run(&["backup", &backup]);
         cluster = TestCluster::start(1);
@@ -1503,7 +1507,7 @@ fn restore_legacy_progress_into_tenants_that_have_other_imports() {
         cluster.run(&["collection", "create", table, progress]);
         let table_id = &cluster.run(&["collection", "show", table])[0]["id"];
         cluster.commit_row(progress, &format!("{table_id}/{file_hash}/"), "3");
-        commit_first_row(&cluster, table);
+        commit_first_rows(&cluster, table, 3);
     }
     // The progress of a dropped table.
     cluster.commit_row("acme/_imports", &format!("999/{file_hash}/"), "4");

@@ -130,6 +130,32 @@ fn refuse_table_that_was_restored_without_its_stream() {
 }
 
 #[test]
+fn refuse_new_table_only_if_the_catalog_lacks_the_history_of_a_restored_stream() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let commit = |cluster: &TestCluster, count, options: &[&str]| {
+        let arguments = [&["commit", "--stream", "a/stream"], options].concat();
+        cluster.run_with_input(&arguments, join_lines((0..count).map(build_line)))
+    };
+    old.run(&["collection", "create", "a/t"]);
+    commit(&old, 2, &[]).expect_success();
+    old.run(&["collection", "drop", "a/t"]);
+    let backup = old.directory().join("backup").display().to_string();
+    old.run(&["backup", &backup]);
+    new.run(&["restore", &backup]);
+    new.run(&["collection", "create", "a/t"]);
+    assert!(commit(&new, 3, &[]).expect_error("fenced").contains("after the stream's restore"));
+    commit(&new, 3, &["--accept-loss"]).expect_success();
+    commit(&new, 4, &[]).expect_success();
+
+    old.run(&["collection", "drop", "a/stream"]);
+    old.run(&["restore", &backup]);
+    old.run(&["collection", "create", "a/unused"]);
+    let line = json!({"writes": [{"table": "a/unused", "key": "", "value": ""}]});
+    let arguments = ["commit", "--stream", "a/stream", "--input-position", "2"];
+    old.run_with_input(&arguments, join_lines([line])).expect_success();
+}
+
+#[test]
 fn refuse_table_that_was_not_restored_with_its_stream() {
     let cluster = TestCluster::start(1);
     cluster.run(&["collection", "create", "a/t"]);

@@ -139,24 +139,82 @@ async fn keep_the_later_keys_of_a_restored_tenant() {
 }
 
 #[test]
-fn refuse_to_skip_imported_rows_of_which_the_table_has_none() {
+fn refuse_to_skip_imported_rows_that_later_writes_have_undone() {
     let cluster = TestCluster::start(1);
     let file = cluster.directory().join("rows").display().to_string();
-    let rows = ["a", "b"].map(|key| format!(r#"{{"key": "{key}", "value": ""}}"#));
-    std::fs::write(&file, rows.join("\n")).unwrap();
-    cluster.run(&["import", "t/a", &file]);
-    let deletion = r#"{"writes": [{"table": "t/a", "op": "delete", "key": "a"}]}"#;
-    cluster.run_with_input(&["commit"], deletion).expect_success();
-    assert_eq!(cluster.run(&["import", "t/a", &file])[0]["skipped_row_count"], 2);
+    let import = |rows: &[(&str, i64)], label: &str| {
+        let format_row = |(key, count): &(&str, i64)| {
+            format!("{}\n", serde_json::json!({"key": key, "value": "", "count": count}))
+        };
+        std::fs::write(&file, String::from_iter(rows.iter().map(format_row))).unwrap();
+        cluster.run_with_input(&["import", "t/a", &file, "--label", label], "")
+    };
+    let (base, updates) =
+        ([("a", 1), ("b", 1), ("b", 1)], [("c", 1), ("c", -1), ("a", -1), ("d", 1)]);
+    for rows in [&base[..], &updates] {
+        for expected_count in [0, rows.len()] {
+            assert_eq!(import(rows, "").expect_success()[0]["skipped_row_count"], expected_count);
+        }
+    }
     cluster.run(&["collection", "truncate", "t/a"]);
-    cluster.run_with_input(&["import", "t/a", &file], "").expect_error("compacted");
-    cluster.run(&["import", "t/a", &file, "--label", "again"]);
-    assert_eq!(cluster.read_keys("t/a"), ["a", "b"]);
+    for rows in [&base[..], &updates] {
+        assert!(import(rows, "").expect_error("compacted").contains("lacks a row"));
+    }
+    // The table has each row of `base`, but one too rarely.
+    import(&[("a", 1), ("b", 1), ("d", 1)], "").expect_success();
+    assert!(import(&base, "").expect_error("compacted").contains("file_count=2, table_count=1"));
+    assert!(import(&updates, "").expect_error("compacted").contains("has retracted"));
+    import(&updates, "again").expect_success();
+    assert_eq!(cluster.read_keys("t/a"), ["b", "d"]);
+}
 
-    let rows = [1, -1].map(|diff| format!(r#"{{"key": "c", "value": "", "diff": {diff}}}"#));
-    std::fs::write(&file, rows.join("\n")).unwrap();
-    cluster.run(&["import", "t/a", &file]);
-    assert_eq!(cluster.run(&["import", "t/a", &file])[0]["skipped_row_count"], 2);
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_no_saved_key_again_after_a_restore_that_loads_no_table_of_keys() {
+    let mut cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["collection", "create", "acme/orders", "acme/items"]);
+    let address = cluster.allocate_address().unwrap();
+    let _process = cluster.spawn(&["session", "--listen", &address]);
+    wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());
+    let session = connect_session(&address).unwrap();
+    let commit = async |table: &str, key: &str| {
+        let write =
+            api::Write { table: table.into(), key: key.to_owned().into(), ..<_>::default() };
+        let (writes, idempotency_key) = (vec![write], key.into());
+        let request = api::CommitRequest { writes, idempotency_key, ..Default::default() };
+        let result = session.clone().commit(request).await;
+        result
+            .map(|it| it.into_inner().is_duplicate)
+            .map_err(|it| it.message().contains("has committed, but"))
+    };
+    let commit_all = async || {
+        [
+            commit("acme/orders", "acme/order").await,
+            commit("acme/orders", "other/order").await,
+            commit("acme/items", "acme/item").await,
+        ]
+    };
+    let drop_all = || {
+        let tables = ["acme/orders", "acme/items", "acme/_idempotency", "other/_idempotency"];
+        cluster.run(&[&["collection", "drop"], &tables[..]].concat());
+    };
+    assert_eq!(commit_all().await, [Ok(false); 3]);
+    cluster.run(&["backup", &backup]);
+
+    drop_all();
+    cluster.run(&["collection", "create", "acme/items"]);
+    cluster.run(&["restore", &backup, "--collection", "acme/orders"]);
+    assert_eq!(commit_all().await, [Err(true), Err(true), Ok(false)]);
+
+    // The live table of keys is not the saved one.
+    drop_all();
+    cluster.run(&["collection", "create", "acme/later"]);
+    assert_eq!(commit("acme/later", "acme/later").await, Ok(false));
+    for _ in 0..2 {
+        cluster.run(&["restore", &backup, "--tenant", "acme"]);
+        assert_eq!(commit_all().await, [Ok(true), Err(true), Ok(true)]);
+        assert_eq!(commit("acme/later", "acme/later").await, Ok(true));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

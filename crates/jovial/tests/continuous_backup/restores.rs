@@ -77,9 +77,7 @@ fn restore_the_quota_of_the_timestamp() {
     assert_eq!(quota["storage_bytes"], 1_000_000, "the restore has a later quota");
 }
 
-/// An open bug: see `journal/scoped-savepoints.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a timestamp has a part of a publication")]
 async fn restore_all_or_none_of_the_collections_of_a_publication() {
     let cluster = TestCluster::start(1);
     let (path, lease) = (get_path(&cluster, "backup"), open_lease(&cluster).await);
@@ -88,9 +86,15 @@ async fn restore_all_or_none_of_the_collections_of_a_publication() {
     let tables = client.create_hidden_collections(&specs).await.unwrap();
     client.publish_collections(&tables).await.unwrap();
     let descriptions = client.describe_collections(&tables).await.unwrap();
-    let first: Timestamp = descriptions.iter().map(|it| it.created_at).min().unwrap();
+    let mut stamps = Vec::<Timestamp>::from_iter(descriptions.iter().map(|it| it.created_at));
+    stamps.sort_unstable();
     wait_for_coverage(&backup, client.get_timestamp().await.unwrap().0);
     let location = BackupLocation::open(path.as_ref()).unwrap();
-    let summary = extract_backup(&location, Some(first), Scope::Store).await.unwrap();
-    assert_eq!(summary.collection_count, 2, "a timestamp has a part of a publication");
+    let extract = async |timestamp| extract_backup(&location, Some(timestamp), Scope::Store).await;
+    assert_eq!(extract(stamps[0].previous()).await.unwrap().collection_count, 0);
+    assert_eq!(extract(stamps[1]).await.unwrap().collection_count, 2);
+    for timestamp in [stamps[0], stamps[1].previous()] {
+        let message = format!("{:#}", extract(timestamp).await.unwrap_err());
+        assert!(message.contains("other collections of its restore"), "{message}");
+    }
 }

@@ -22,6 +22,9 @@ use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 
 use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
+use crate::idempotency::has_idempotency_name;
+use crate::import::has_progress_name;
+use crate::saved_keys::OmittedKeys;
 
 /// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`
 /// or `dropped_inputs`. A reader ignores the `predecessor_interval` and `ahead_intervals` of 0.5.0.
@@ -57,6 +60,8 @@ pub(crate) struct Manifest {
     /// It was written by release 0.5.0 or earlier.
     #[serde(skip)]
     pub is_legacy: bool,
+    #[serde(skip)]
+    pub omitted_keys: OmittedKeys,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +162,13 @@ impl CollectionRecord {
     /// Returns the snapshot, followed by `later_updates`.
     pub fn iter_updates(&self) -> impl Iterator<Item = UpdateRecord> {
         std::iter::once(self.get_snapshot()).chain(self.later_updates.iter().copied())
+    }
+
+    /// Returns whether it is a table, other than one of keys or of imports.
+    pub fn is_data_table(&self) -> bool {
+        self.kind == CollectionKind::Table
+            && !has_idempotency_name(&self.name)
+            && !has_progress_name(&self.name)
     }
 
     /// Returns the checksum of the contents just below `upper`.
@@ -297,15 +309,19 @@ impl Backup {
 
     /// Reads every row, and checks it against the manifest.
     pub async fn verify_rows(&self) -> Result<()> {
-        let verify_collection = async |record: &CollectionRecord| {
-            for updates in record.iter_updates() {
-                let mut reader = self.read_rows(&record.name, updates);
-                while reader.read_chunk().await?.is_some() {}
-            }
-            Ok(())
-        };
         let collections = futures::stream::iter(&self.manifest.collections);
-        collections.map(Ok).try_for_each_concurrent(CONCURRENCY, verify_collection).await
+        collections
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENCY, |it| self.verify_collection(it))
+            .await
+    }
+
+    pub(crate) async fn verify_collection(&self, record: &CollectionRecord) -> Result<()> {
+        for updates in record.iter_updates() {
+            let mut reader = self.read_rows(&record.name, updates);
+            while reader.read_chunk().await?.is_some() {}
+        }
+        Ok(())
     }
 
     pub(crate) fn read_rows<'a>(&self, name: &'a str, record: UpdateRecord) -> RowReader<'a> {

@@ -101,6 +101,7 @@ pub async fn create_backup(
         collections,
         views,
         is_legacy: false,
+        omitted_keys: Default::default(),
     };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;

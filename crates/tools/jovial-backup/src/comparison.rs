@@ -11,7 +11,7 @@ use jovial_reconciler::ViewDefinition;
 
 use crate::archive::{Backup, CollectionRecord, ViewRecord};
 use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
-use crate::idempotency::{is_idempotency_table, is_saved_key_table, remove_annotations};
+use crate::idempotency::{is_idempotency_table, remove_annotations};
 use crate::import::{ProgressTag, is_progress_table, remove_legacy_rows};
 
 /// Returns the latest contents of a table, or those of a source just below `record.upper`.
@@ -68,9 +68,6 @@ pub(crate) async fn compare_updates(
     record: &CollectionRecord,
     collection: &Collection,
 ) -> Result<Option<&'static str>> {
-    if is_saved_key_table(lease.client(), backup, record, collection) {
-        return Ok(None);
-    }
     let mut history_version = None;
     if record.kind == CollectionKind::Source {
         let description = lease.client().describe_collection(collection).await?;

@@ -6,6 +6,8 @@
 //! 1. The catalog's change feed names every collection created since the previous attempt, even one
 //!    that is dropped by now. Each must still accept a hold at or below the timestamp.
 //! 2. Each partition must still know the metadata of the timestamp when it describes a collection.
+//! 3. No restore that the catalog has published may be stamped above it, since another partition may have
+//!    stamped a part of that restore earlier.
 //!
 //! Holds carry over to the next attempt. So do the collections that failed the second check: that
 //! attempt describes them first. After a failure of
@@ -25,6 +27,7 @@ use jovial_reconciler::SYSTEM_TENANT;
 use tokio::time::Instant;
 
 use crate::names::{LaterNames, PendingRenames};
+use crate::publication::RestoredCollection;
 
 /// The table with the definitions of all views.
 pub(crate) const VIEWS_TABLE_NAME: &str = "system/views";
@@ -137,6 +140,11 @@ impl CutBuilder<'_> {
         }
         let remaining = self.held.values().filter(|it| !self.contended.contains(it));
         described.extend(self.describe(remaining, timestamp).await?);
+        let restored =
+            described.iter().filter_map(|(it, state)| RestoredCollection::new(it, state));
+        if restored.map(|it| it.published_at).max() > Some(timestamp) {
+            return Ok(None);
+        }
         described.retain(|(_, it)| {
             it.created_at <= timestamp && it.dropped_at.is_none_or(|time| time >= timestamp)
         });

@@ -21,16 +21,20 @@ use crate::load::retry_overloaded;
 const TABLE_NAME: &str = "_idempotency";
 const TIMESTAMP_FIELD: &str = "committed_at";
 /// Set if a restore has replaced a table that the commit may have written.
-const SUPERSEDED_FIELD: &str = "is_superseded";
+pub(crate) const SUPERSEDED_FIELD: &str = "is_superseded";
 /// See [`KeyedCommit::restored_ids`].
 const RESTORED_IDS_FIELD: &str = "restored_ids";
 /// Keeps a record small. A key is refused for the tables of the omitted ranges.
 const MAX_RESTORED_RANGES: usize = 32;
 /// The most keys that one transaction marks.
-const MAX_BATCH_KEYS: usize = 1000;
+pub(crate) const MAX_BATCH_KEYS: usize = 1000;
 
 pub(crate) fn is_idempotency_table(collection: &Collection) -> bool {
     collection.kind() == CollectionKind::Table && has_idempotency_name(collection.name())
+}
+
+pub(crate) fn is_key_record(record: &CollectionRecord) -> bool {
+    record.kind == CollectionKind::Table && has_idempotency_name(&record.name)
 }
 
 pub(crate) fn has_idempotency_name(name: &str) -> bool {
@@ -114,8 +118,35 @@ pub(crate) fn remove_annotations(rows: &Rows) -> Rows {
     plain.finish()
 }
 
-/// Returns whether `collection` is the table of keys that `record` was saved from. A restore keeps it
-/// however it has changed, since its later keys may protect tables that are not restored.
+/// Returns whether a restore keeps `collection` however it differs from `record`. It does so for a table of
+/// keys, whose own may protect tables that are not restored, unless only a loaded table could carry the
+/// backup's [`ORPHAN_MARKER_KEY`].
+pub(crate) async fn is_kept_key_table(
+    client: &Client,
+    backup: &Backup,
+    record: &CollectionRecord,
+    collection: &Collection,
+) -> anyhow::Result<bool> {
+    if !is_key_record(record) || !is_idempotency_table(collection) {
+        return Ok(false);
+    } else if is_saved_key_table(client, backup, record, collection) {
+        return Ok(true);
+    }
+    let mut has_orphans = compute_orphan_end(backup, record) > Timestamp::MIN;
+    let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+    while let Some(rows) = reader.read_chunk().await? {
+        has_orphans |= rows.iter().any(|row| row.key == ORPHAN_MARKER_KEY);
+    }
+    Ok(!has_orphans)
+}
+
+/// Returns a time above each commit in `backup` whose key a forced recovery had taken from `key_table`, or `MIN`.
+fn compute_orphan_end(backup: &Backup, key_table: &CollectionRecord) -> Timestamp {
+    let get_end = |it: &CollectionRecord| Some(it.origin?.get_orphan_end(&key_table.origin?));
+    backup.manifest.collections.iter().filter_map(get_end).max().unwrap_or_default()
+}
+
+/// Returns whether `collection` is the table of keys that `record` was saved from.
 pub(crate) fn is_saved_key_table(
     client: &Client,
     backup: &Backup,
@@ -155,7 +186,10 @@ pub(crate) async fn mark_superseded_keys(
         let saved = records.get(table.name()).copied();
         let is_loaded = restored_names.contains(table.name());
         let (records, restored_names) = (&records, &restored_names);
-        let keys = KeyTable {
+        let is_same_table = is_loaded
+            || saved.is_some_and(|it| is_saved_key_table(lease.client(), backup, it, table));
+        let mut keys = KeyTable {
+            saved_commits: (!is_same_table).then(HashSet::new),
             tenant,
             has_restored_table,
             saved,
@@ -186,6 +220,8 @@ struct KeyTable<'a> {
     /// Its record, if the backup has the same keys through `saved_through`.
     saved: Option<&'a CollectionRecord>,
     saved_through: Timestamp,
+    /// If it is another table than the saved one, the keys that that has, each with its `written_at`.
+    saved_commits: Option<HashSet<(Vec<u8>, Timestamp)>>,
     is_loaded: bool,
     records: &'a HashMap<&'a str, &'a CollectionRecord>,
     saved_origins: &'a BTreeMap<String, TableOrigin>,
@@ -197,7 +233,7 @@ struct KeyTable<'a> {
 
 impl KeyTable<'_> {
     async fn mark_keys(
-        &self,
+        &mut self,
         lease: &Lease,
         backup: &Backup,
         table: &Collection,
@@ -209,6 +245,9 @@ impl KeyTable<'_> {
                 for (row, commit) in
                     rows.iter().filter_map(|it| Some((it, decode_commit(it.value)?)))
                 {
+                    if let Some(commits) = &mut self.saved_commits {
+                        commits.insert((row.key.to_vec(), commit.written_at));
+                    }
                     if commit.is_superseded {
                         saved_marks.insert(row.key.to_vec());
                     } else if commit.tables.is_none() {
@@ -217,15 +256,15 @@ impl KeyTable<'_> {
                 }
             }
         }
-        self.write_orphan_marker(lease, table).await?;
+        self.write_orphan_marker(lease, backup, table).await?;
         let restored_ids = self.list_foreign_ids(oldest_unnamed);
         let update_record = |row: Row<'_>| {
             let commit = decode_commit(row.value).filter(|it| !it.is_superseded)?;
-            if saved_marks.contains(row.key) || self.is_superseded(&commit) {
+            if saved_marks.contains(row.key) || self.is_superseded(row.key, &commit) {
                 return set_field(row.value, SUPERSEDED_FIELD, true.into());
             }
-            let is_outdated =
-                self.get_saved_table(&commit).is_some() && commit.restored_ids != restored_ids;
+            let is_outdated = self.get_saved_table(row.key, &commit).is_some()
+                && commit.restored_ids != restored_ids;
             (commit.tables.is_none() && is_outdated).then(|| {
                 set_field(row.value, RESTORED_IDS_FIELD, serde_json::json!(restored_ids))
             })?
@@ -243,10 +282,14 @@ impl KeyTable<'_> {
     }
 
     /// Adds [`ORPHAN_MARKER_KEY`] if the backup may have rows whose keys a forced recovery had lost.
-    async fn write_orphan_marker(&self, lease: &Lease, table: &Collection) -> Result<()> {
-        let key_table = self.saved.and_then(|record| record.origin).filter(|_| self.is_loaded);
-        let get_end = |it: &TableOrigin| key_table.map(|key_table| it.get_orphan_end(&key_table));
-        let end = self.saved_origins.values().filter_map(get_end).max().unwrap_or_default();
+    async fn write_orphan_marker(
+        &self,
+        lease: &Lease,
+        backup: &Backup,
+        table: &Collection,
+    ) -> Result<()> {
+        let loaded = self.saved.filter(|_| self.is_loaded);
+        let end = loaded.map_or(Timestamp::MIN, |record| compute_orphan_end(backup, record));
         if end == Timestamp::MIN {
             return Ok(());
         }
@@ -262,8 +305,12 @@ impl KeyTable<'_> {
     }
 
     /// Returns the table's record in the backup, if that has the key of `record`.
-    fn get_saved_table(&self, record: &CommitRecord) -> Option<&CollectionRecord> {
-        self.saved.filter(|_| record.get_timestamp() <= self.saved_through)
+    fn get_saved_table(&self, key: &[u8], record: &CommitRecord) -> Option<&CollectionRecord> {
+        let has_commit =
+            |commits: &HashSet<_>| commits.contains(&(key.to_vec(), record.written_at));
+        let is_saved = record.get_timestamp() <= self.saved_through
+            && self.saved_commits.as_ref().is_none_or(has_commit);
+        self.saved.filter(|_| is_saved)
     }
 
     /// Returns the restored tables of other tenants that have every commit from `timestamp` on.
@@ -281,16 +328,10 @@ impl KeyTable<'_> {
     }
 
     /// Returns whether a table may lack the commit of `record` after the restore.
-    fn is_superseded(&self, record: &CommitRecord) -> bool {
-        let commit = KeyedCommit {
-            tenant: self.tenant,
-            timestamp: record.get_timestamp(),
-            names: record.tables.as_deref(),
-            ids: &record.table_ids,
-            restored_ids: &record.restored_ids,
-        };
+    fn is_superseded(&self, key: &[u8], record: &CommitRecord) -> bool {
+        let commit = record.to_keyed_commit(self.tenant);
         let names = commit.list_names();
-        let Some(saved) = self.get_saved_table(record) else {
+        let Some(saved) = self.get_saved_table(key, record) else {
             // A record of release 0.5.0 or earlier stands for all tables of its tenant.
             return (commit.names.is_none() && self.has_restored_table)
                 || names.iter().any(|name| self.restored_names.contains(name.as_str()));
@@ -312,7 +353,7 @@ impl KeyTable<'_> {
 /// The fields of a key's record that a restore needs.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct CommitRecord {
+pub(crate) struct CommitRecord {
     is_committed: bool,
     written_at: Timestamp,
     committed_at: Option<Timestamp>,
@@ -323,13 +364,24 @@ struct CommitRecord {
 }
 
 impl CommitRecord {
+    /// `tenant` is that of the key.
+    pub fn to_keyed_commit<'a>(&'a self, tenant: &'a str) -> KeyedCommit<'a> {
+        KeyedCommit {
+            tenant,
+            timestamp: self.get_timestamp(),
+            names: self.tables.as_deref(),
+            ids: &self.table_ids,
+            restored_ids: &self.restored_ids,
+        }
+    }
+
     fn get_timestamp(&self) -> Timestamp {
         self.committed_at.unwrap_or(self.written_at)
     }
 }
 
 /// Returns `None` unless `value` is the record of a commit.
-fn decode_commit(value: &[u8]) -> Option<CommitRecord> {
+pub(crate) fn decode_commit(value: &[u8]) -> Option<CommitRecord> {
     #[derive(Deserialize)]
     struct Envelope {
         v1: CommitRecord,
@@ -356,7 +408,7 @@ async fn update_rows(
     update.await.map(drop)
 }
 
-fn set_field(record: &[u8], name: &str, value: Value) -> Option<Vec<u8>> {
+pub(crate) fn set_field(record: &[u8], name: &str, value: Value) -> Option<Vec<u8>> {
     let mut record: Value = serde_json::from_slice(record).ok()?;
     record.get_mut("v1")?.as_object_mut()?.insert(name.into(), value);
     serde_json::to_vec(&record).ok()

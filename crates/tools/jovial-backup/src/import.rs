@@ -17,11 +17,13 @@ use jovial_client::{
 };
 use serde::Serialize;
 use sha2::{Digest, Sha256};
+use tokio::sync::mpsc;
 
 use crate::archive::{Backup, CollectionRecord};
 use crate::checksum::Contents;
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
+use crate::skipped_rows::SkippedRows;
 
 /// Has one row for each import, whose value is the number of rows that are done. The key is
 /// `TABLE_ID@TAG/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`. Unlike the checksum, the hash depends on the
@@ -36,9 +38,6 @@ pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
 const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
 /// The most keys of obsolete progress in one transaction.
 const MAX_RETRACTED_KEYS: usize = 256;
-
-/// The most skipped rows that one read looks for.
-const MAX_CHECKED_ROWS: usize = 1024;
 
 /// The result of an import.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -56,7 +55,8 @@ pub struct ImportSummary {
 ///
 /// The whole file is checked first, so bad input changes nothing. Rows then become visible batch by
 /// batch. A repeat with the same rows and `label` adds only those that are missing. If it has
-/// them in another order than an unfinished import, it fails with `conflict`.
+/// them in another order than an unfinished import, it fails with `conflict`. It fails with
+/// `compacted` if later writes have undone a row that it would skip.
 pub async fn import_file(
     lease: &Lease,
     name: &str,
@@ -99,20 +99,16 @@ pub async fn import_file(
             retract_obsolete_progress(lease, &tables[1]).await?;
         }
         let progress = client.read(&import.list_progress_targets(), ReadTime::Latest).await?;
-        let (mut timestamp, skipped_row_count) =
-            (progress.timestamp(), import.decode_progress(&progress)?);
-        match skipped_row_count {
-            0 => import.check_new_label(orphan_end).await?,
-            _ => import.check_skipped_rows(path, skipped_row_count).await?,
-        }
+        let (mut timestamp, skipped_row_count) = match import.decode_progress(&progress)? {
+            0 => import.check_new_label(orphan_end).await.map(|()| (progress.timestamp(), 0))?,
+            _ => import.check_skipped_rows(path).await?,
+        };
         let (mut batches, mut first_row, mut end_row) = (read_batches(path), skipped_row_count, 0);
         for expected_hash in &file.batch_hashes {
             if first_row == file.contents.row_count {
                 break;
             }
-            // The inspection parsed the file, so an error is a change too.
-            let rows = batches.recv().await.and_then(Result::ok);
-            let Some(rows) = rows.filter(|rows| compute_batch_hash(rows) == *expected_hash) else {
+            let Some(rows) = receive_inspected_batch(&mut batches, expected_hash).await else {
                 return Ok(Err(first_row));
             };
             let new_rows: Rows = rows.iter().skip((first_row - end_row) as usize).collect();
@@ -154,6 +150,14 @@ struct InspectedFile {
 
 fn compute_batch_hash(rows: &Rows) -> [u8; 32] {
     Sha256::digest(rows.as_bytes()).into()
+}
+
+/// Returns `None` if the file has changed. The inspection parsed it, so an error is a change too.
+async fn receive_inspected_batch(
+    batches: &mut mpsc::Receiver<Result<Rows>>,
+    expected_hash: &[u8; 32],
+) -> Option<Rows> {
+    batches.recv().await?.ok().filter(|rows| compute_batch_hash(rows) == *expected_hash)
 }
 
 async fn inspect_file(path: &Path) -> Result<InspectedFile> {
@@ -526,53 +530,30 @@ impl Import<'_> {
         Err(Error::new(ErrorKind::Compacted, message))
     }
 
-    /// Fails with `Compacted` if the first `row_count` rows of the file at `path` are insertions, and the
-    /// table has none of them, as after a truncation. Other writers may have changed single ones, and a file
-    /// with retractions may cancel its own.
-    async fn check_skipped_rows(&self, path: &Path, row_count: u64) -> Result<()> {
-        let (mut batches, mut remaining_count, mut has_insertions) =
-            (read_batches(path), row_count as usize, false);
-        while remaining_count > 0
-            && let Some(Ok(rows)) = batches.recv().await
-        {
-            let skipped = Vec::from_iter(rows.iter().take(remaining_count));
-            remaining_count -= skipped.len();
-            if skipped.iter().any(|row| row.diff < 0) {
-                return Ok(());
+    /// Returns the number of rows of the file at `path` that are done, and a timestamp at which the table
+    /// has them. Fails with `Compacted` if it no longer does.
+    async fn check_skipped_rows(&self, path: &Path) -> Result<(Timestamp, u64)> {
+        let (client, tables) =
+            (self.lease.client(), [self.table, self.progress_table].map(Clone::clone));
+        // A concurrent import may retract these rows in a later batch.
+        let (timestamp, _hold) = self.lease.hold_timestamp(&tables, ReadTime::Latest).await?;
+        let progress = client.read(&self.list_progress_targets(), ReadTime::At(timestamp)).await?;
+        let row_count = self.decode_progress(&progress)?;
+        let (mut batches, mut skipped) = (read_batches(path), SkippedRows::new());
+        for expected_hash in &self.file.batch_hashes {
+            let remaining_count = (row_count - skipped.row_count()) as usize;
+            if remaining_count == 0 {
+                break;
             }
-            for rows in skipped.chunks(MAX_CHECKED_ROWS) {
-                let inserted = rows.iter().filter(|row| row.diff > 0);
-                let inserted = BTreeSet::from_iter(inserted.map(|row| (row.key, row.value)));
-                has_insertions |= !inserted.is_empty();
-                if !inserted.is_empty()
-                    && retry_overloaded(async || self.has_any_row(&inserted).await).await?
-                {
-                    return Ok(());
-                }
-            }
+            let Some(rows) = receive_inspected_batch(&mut batches, expected_hash).await else {
+                let message =
+                    format!("{} changed or became unreadable during the import", path.display());
+                return Err(Error::new(ErrorKind::Conflict, message).into());
+            };
+            rows.iter().take(remaining_count).try_for_each(|row| skipped.add_row(row))?;
         }
-        if !has_insertions {
-            return Ok(());
-        }
-        let message = format!(
-            "{} has none of the rows that this import has added, as after a truncation. Import them again \
-             with a new label: imported_row_count={row_count}",
-            self.table
-        );
-        Err(Error::new(ErrorKind::Compacted, message).into())
-    }
-
-    /// Returns whether the table has one of `rows`, each a key and a value.
-    async fn has_any_row(&self, rows: &BTreeSet<(&[u8], &[u8])>) -> jovial_client::Result<bool> {
-        let keys = BTreeSet::from_iter(rows.iter().map(|(key, _)| *key));
-        let targets = Vec::from_iter(keys.into_iter().map(|key| ReadTarget::key(self.table, key)));
-        let mut scan = self.lease.client().scan(&targets, ReadTime::Latest).await?;
-        while let Some(chunk) = scan.next_chunk().await? {
-            if chunk.rows.iter().any(|row| rows.contains(&(row.key, row.value))) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        skipped.check_table(client, self.table, timestamp).await?;
+        Ok((timestamp, row_count))
     }
 
     /// Returns the start of the keys of all imports of these rows.

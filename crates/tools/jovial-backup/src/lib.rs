@@ -23,9 +23,13 @@ mod idempotency;
 mod import;
 mod load;
 mod names;
+mod publication;
 mod restore;
 mod restore_progress;
 mod row_file;
+mod saved_keys;
+mod skipped_rows;
+mod sorter;
 mod text;
 
 pub use archive::{Backup, BackupSummary, SavedCollection};

@@ -25,13 +25,16 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::idempotency::mark_superseded_keys;
+use crate::idempotency::{
+    is_idempotency_table, is_kept_key_table, is_saved_key_table, mark_superseded_keys,
+};
 use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
 };
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
+use crate::saved_keys::{OmittedKeys, add_saved_keys};
 
 const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
@@ -90,12 +93,15 @@ impl Backup {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
         self.manifest.settings = Settings::default();
-        let Manifest { tenants, collections, views, .. } = &mut self.manifest;
+        let Manifest { tenants, collections, views, omitted_keys, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
         })?;
         *tenants = [(new_name.to_owned(), quota)].into();
         let prefix = format!("{tenant}/");
+        // The keys of other tenants do not name the tables of a copy.
+        *omitted_keys =
+            OmittedKeys::new(collections, |it| new_name == tenant && !it.starts_with(&prefix));
         let rename_if_selected = |name: &mut String| {
             let is_selected = name.starts_with(&prefix);
             if is_selected {
@@ -125,9 +131,13 @@ impl Backup {
     /// Narrows what a restore covers to the collection `name`, under the name `new_name`. A view
     /// with another name becomes a source that has its saved output.
     pub fn select_collection(&mut self, name: &str, new_name: &str) -> Result<()> {
-        split_collection_name(new_name)?;
+        let prefix = format!("{}/", split_collection_name(new_name)?.0);
         self.manifest.settings = Settings::default();
-        let Manifest { tenants, collections, views, timestamp, .. } = &mut self.manifest;
+        let Manifest { tenants, collections, views, timestamp, omitted_keys, .. } =
+            &mut self.manifest;
+        // A copy in the same tenant can take the saved name in a swap.
+        *omitted_keys = OmittedKeys::new(collections, |it| name.starts_with(&prefix) && it != name);
+        omitted_keys.saved_name = Some(name.to_owned());
         collections.retain(|record| record.name == name);
         let record = collections.first_mut().ok_or_else(|| {
             let message = format!("the backup has no collection {name:?}: timestamp={timestamp}");
@@ -221,6 +231,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             progress.update(&restored, true).await?;
         }
         mark_superseded_keys(&leadership, backup, &collections).await?;
+        add_saved_keys(&leadership, backup, &collections).await?;
         let quotas = restore.select_quotas().await?;
         restore.restore_settings().await?;
         client.publish_restored_collections(epoch, &collections, quotas).await?;
@@ -274,6 +285,9 @@ impl<'a> Restore<'a> {
         let saved_views = self.backup.manifest.views.iter().map(|view| (&view.name, view));
         let saved_views: HashMap<_, _> = saved_views.collect();
         let check_pair = async |(record, collection): (&CollectionRecord, &Collection)| {
+            if is_kept_key_table(self.client(), self.backup, record, collection).await? {
+                return Ok(());
+            }
             let views = saved_views.get(&record.name).zip(self.defined.get(&record.name));
             let difference = match (compare_settings(self.lease, record, collection).await?, views)
             {
@@ -409,7 +423,12 @@ impl<'a> Restore<'a> {
                 self.client().get_timestamp().await?.0
             };
             let metadata = match &record.origin {
-                Some(origin) => set_restored_tables(&record.metadata, origin, origins),
+                Some(origin) => set_restored_tables(
+                    &record.metadata,
+                    origin,
+                    origins,
+                    self.is_own_history(record),
+                ),
                 None => record.metadata.clone(),
             };
             retry_overloaded(async || {
@@ -446,8 +465,16 @@ impl<'a> Restore<'a> {
 
     /// Returns the tenants that had a collection at the start.
     fn list_live_tenants(&self) -> HashSet<&str> {
-        // An interrupted restore may have created a progress table.
-        let collections = self.visible.values().filter(|it| !is_progress_table(it));
+        // An earlier restore may have created a progress table or a table of keys.
+        let is_record_table = |it: &Collection| is_progress_table(it) || is_idempotency_table(it);
+        let saved_keys = self
+            .iter_visible_pairs()
+            .filter(|(record, it)| is_saved_key_table(self.client(), self.backup, record, it));
+        let collections = self
+            .visible
+            .values()
+            .filter(|it| !is_record_table(it))
+            .chain(saved_keys.map(|(_, it)| it));
         collections.filter_map(|it| Some(it.name().split_once('/')?.0)).collect()
     }
 

@@ -23,6 +23,7 @@ use super::state::{CollectionState, State};
 use crate::backup::{find_last_readable, skip_gaps};
 use crate::cut::VIEWS_TABLE_NAME;
 use crate::idempotency::has_idempotency_name;
+use crate::publication::{RestoredCollection, find_partial_intervals};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOST_HISTORY: &str = "was compacted, or lost in a recovery, before the backup read it";
@@ -70,6 +71,7 @@ pub(super) async fn plan_segment(capture: &Capture, previous: &State) -> Result<
     }
     planner.read_foreign_drops().await?;
     planner.read_origins(&described).await?;
+    planner.mark_partial_publications(&described);
     if !planner.state.has_change_logs {
         planner.read_cached_metadata(&described).await?;
     }
@@ -167,7 +169,8 @@ impl Planner<'_> {
                 })?;
                 let last = it.dropped_at.unwrap_or(Timestamp::MAX).min(self.timestamp);
                 let is_decided = collection.kind() == CollectionKind::Source || it.upper > last;
-                if it.closed >= self.timestamp && is_decided {
+                let is_published = it.created_at < Timestamp::MAX || it.dropped_at.is_some();
+                if it.closed >= self.timestamp && is_decided && is_published {
                     described.push((collection, it));
                 } else {
                     collections.push(collection);
@@ -175,6 +178,20 @@ impl Planner<'_> {
             }
             let Some(behind) = collections.first() else { return Ok(described) };
             self.wait_to_retry(|| format!("{behind} has not reached {}", self.timestamp)).await?;
+        }
+    }
+
+    /// Marks the timestamps that have only a part of a restore. The catalog shows all its collections at once.
+    fn mark_partial_publications(&mut self, described: &[(Collection, CollectionDescription)]) {
+        let is_new = |(collection, it): &&(Collection, CollectionDescription)| {
+            self.state.collections[&collection.id()].created_at != it.created_at
+        };
+        let new = described.iter().filter(is_new);
+        let restored = new.filter_map(|(collection, it)| RestoredCollection::new(collection, it));
+        for (id, Range { start, end }) in find_partial_intervals(restored.collect()) {
+            let name = self.state.collections[&id].get_name_at(start);
+            let problem = "was published later than other collections of its restore";
+            self.gaps.add_gap((id, name), (start.max(self.state.start), end), problem);
         }
     }
 

@@ -12,7 +12,6 @@ mod position;
 mod replay;
 mod runner;
 mod selection;
-mod sorter;
 mod writer;
 
 pub use self::location::BackupLocation;

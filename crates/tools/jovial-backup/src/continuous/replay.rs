@@ -15,11 +15,11 @@ use super::format::Part;
 use super::location::{BASES, BackupLocation, SEGMENTS};
 use super::parts::read_part;
 use super::selection::{Scope, Selection};
-use super::sorter::Sorter;
 use crate::archive::{Backup, PartWriter};
 use crate::backup::{find_last_readable, read_wall_clock};
 use crate::capture::{State, Uncovered};
 use crate::restore::{create_floors, estimate_floor};
+use crate::sorter::Sorter;
 
 const SORT_BUFFER_BYTES: usize = 256 << 20;
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;

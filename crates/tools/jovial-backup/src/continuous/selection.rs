@@ -7,7 +7,6 @@ use anyhow::Result;
 use jovial_client::{CollectionId, CollectionKind, Error, ErrorKind, Row, RowsBuilder, Timestamp};
 use jovial_reconciler::{SYSTEM_TENANT, decode_definitions};
 
-use super::sorter::{Entry, Sorter};
 use crate::archive::{CollectionRecord, Manifest, PartWriter, UpdateRecord};
 use crate::backup::{SourceFrontiers, complete_records, convert_views, skip_gaps};
 use crate::capture::{Chunk, CollectionState, ForeignName, State, Uncovered};
@@ -16,6 +15,7 @@ use crate::cut::VIEWS_TABLE_NAME;
 use crate::idempotency::{annotate_record, has_idempotency_name};
 use crate::import::{ProgressReader, has_progress_name};
 use crate::load::BATCH_BYTES;
+use crate::sorter::{Entry, Sorter};
 
 /// What a restore needs of a backup.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,11 @@ pub enum Scope<'a> {
     Tenant(&'a str),
     /// The collection `TENANT/NAME`.
     Collection(&'a str),
+}
+
+/// Returns whether the table `name` keeps the commits of other tables from being repeated.
+fn has_commit_records(name: &str) -> bool {
+    has_progress_name(name) || has_idempotency_name(name)
 }
 
 impl Scope<'_> {
@@ -40,7 +45,7 @@ impl Scope<'_> {
         let name = &**collection.get_name_at(timestamp);
         let is_own = self.get_tenant().is_none_or(|tenant| tenant == collection.get_tenant());
         let is_other =
-            matches!(self, Self::Collection(own) if *own != name && !has_progress_name(name));
+            matches!(self, Self::Collection(own) if *own != name) && !has_commit_records(name);
         name == VIEWS_TABLE_NAME || (is_own && !is_other)
     }
 
@@ -63,10 +68,10 @@ impl Scope<'_> {
             let mut lacking = gap.collections.iter().filter_map(|id| state.collections.get(id));
             let needed = lacking.find(|it| {
                 let is_for_views = &*it.name == VIEWS_TABLE_NAME;
-                let is_for_imports = has_progress_name(&it.name);
+                let is_for_repeats = has_commit_records(&it.name);
                 match owner {
                     Some(owner) if is_for_views => owner.kind == CollectionKind::Source,
-                    Some(owner) => Arc::ptr_eq(owner, it) || (is_own && is_for_imports),
+                    Some(owner) => Arc::ptr_eq(owner, it) || (is_own && is_for_repeats),
                     None => is_own || is_for_views,
                 }
             });
@@ -312,6 +317,7 @@ impl<'a> Selection<'a> {
         }
         let mut manifest = Manifest {
             is_legacy: false,
+            omitted_keys: Default::default(),
             timestamp,
             wall_clock: state.wall_clock - state.upper.duration_since(timestamp),
             cluster_id: Some(state.cluster_id),

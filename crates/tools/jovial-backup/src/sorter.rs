@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 /// The updates of one row that a restore adds at one timestamp.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub collection_index: usize,
     /// `MIN` for the contents, as opposed to a later update of a source.
     pub timestamp: Timestamp,
@@ -60,7 +60,7 @@ fn read_run(file: File) -> Entries {
     Box::new(std::iter::from_fn(move || read_entry().transpose()))
 }
 
-pub(super) struct Sorter {
+pub(crate) struct Sorter {
     directory: PathBuf,
     max_buffered_bytes: usize,
     buffer: Vec<Entry>,
