@@ -13,6 +13,7 @@ use jovial_types::{Error, ErrorKind, LeaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::AuthorityState;
+use super::deadlines::LeaseDeadlines;
 use super::election::{Campaigns, Election};
 use crate::control::StoredVersion;
 
@@ -56,6 +57,25 @@ pub(super) struct Lease {
 impl Lease {
     pub fn create_lease_token(&self, lease: LeaseId) -> LeaseToken {
         LeaseToken { lease, expiry: self.expiry, signature: [0; 16] }
+    }
+
+    /// Returns the silence clock at which an active process lease is silent, without a grace period.
+    pub fn get_silence_time(&self) -> Option<Duration> {
+        (self.state == LeaseState::Active && self.election.is_none())
+            .then(|| self.renewed_at + self.duration)
+    }
+
+    /// Returns the timestamp whose publication ends an ending lease.
+    pub fn get_fence(&self) -> Option<Timestamp> {
+        (self.state == LeaseState::Ending).then_some(self.expiry)
+    }
+
+    /// Returns the silence clock at which an ended lease is released.
+    pub fn get_release_time(&self) -> Option<Duration> {
+        (self.state == LeaseState::Ended).then(|| match self.end_cause {
+            Some(EndCause::Revoked) => Duration::ZERO,
+            _ => self.renewed_at + HOLD_RELEASE_DELAY,
+        })
     }
 
     /// Names the lease and its owner, for the event log.
@@ -103,7 +123,15 @@ impl AuthorityState {
         self.membership.record_lease(lease, &entry);
         self.shares.acquire(&entry.principal, 1);
         self.leases.insert(lease, entry);
+        self.update_deadlines(lease);
         lease
+    }
+
+    /// Must follow each change of `lease` that may make it due sooner.
+    fn update_deadlines(&mut self, lease: LeaseId) {
+        if let Some(deadlines) = &mut self.deadlines.0 {
+            deadlines.add_lease(&self.leases[&lease]);
+        }
     }
 
     /// Checks that `principal` may add a lease or a campaign.
@@ -218,6 +246,7 @@ impl AuthorityState {
             self.membership.record_lease(lease, &self.leases[&lease]);
             self.withdraw_campaigns(lease);
         }
+        self.update_deadlines(lease);
         for (_, child) in children {
             self.stop_renewing(child, cause);
         }
@@ -227,28 +256,40 @@ impl AuthorityState {
         self.leases.iter().filter(|(_, entry)| predicate(entry)).map(|(&lease, _)| lease).collect()
     }
 
-    pub(super) fn expire_silent_leases(&mut self, is_grace_period: bool) {
-        let grace = if is_grace_period { MAX_GRACE } else { Duration::ZERO };
-        let silent = self.list_leases_where(|entry| {
-            entry.state == LeaseState::Active
-                && entry.election.is_none()
-                && self.silence_clock >= entry.renewed_at + entry.duration + grace
-        });
-        for lease in silent {
+    /// Expires, ends and releases the leases that are due. Visits none before one of `deadlines`.
+    pub(super) fn advance_leases(
+        &mut self,
+        version: StoredVersion,
+        is_grace_period: bool,
+        published: Timestamp,
+    ) {
+        let (clock, grace) =
+            (self.silence_clock, if is_grace_period { MAX_GRACE } else { Duration::ZERO });
+        let is_silent = |time: Option<Duration>| time.is_some_and(|time| clock >= time + grace);
+        let is_fenced = |fence: Option<Timestamp>| fence.is_some_and(|fence| fence <= published);
+        let is_released = |time: Option<Duration>| time.is_some_and(|time| clock >= time);
+        if let Some(LeaseDeadlines { silence, fence, release }) = self.deadlines.0
+            && !(is_silent(silence) || is_fenced(fence) || is_released(release))
+        {
+            return;
+        }
+        for lease in self.list_leases_where(|entry| is_silent(entry.get_silence_time())) {
             self.stop_renewing(lease, EndCause::Silence);
         }
+        self.end_leases(self.list_leases_where(|entry| is_fenced(entry.get_fence())));
+        let released = self.list_leases_where(|entry| is_released(entry.get_release_time()));
+        self.release_leases(version, released);
+        self.deadlines.0 = Some(self.leases.values().collect());
     }
 
     /// Returns the lowest expiry that must be published to end a lease.
     pub(super) fn get_next_fence(&self) -> Option<Timestamp> {
-        let ending = self.leases.values().filter(|entry| entry.state == LeaseState::Ending);
-        ending.map(|entry| entry.expiry).min()
+        self.deadlines.0.unwrap_or_else(|| self.leases.values().collect()).fence
     }
 
-    /// Ends the leases whose final expiries are at or below `published`.
-    pub(super) fn end_leases(&mut self, published: Timestamp) {
-        let is_due = |entry: &Lease| entry.state == LeaseState::Ending && entry.expiry <= published;
-        for lease in self.list_leases_where(is_due) {
+    /// The final expiries of `leases` must be published.
+    fn end_leases(&mut self, leases: Vec<LeaseId>) {
+        for lease in leases {
             self.get_lease_mut(lease).state = LeaseState::Ended;
             let entry = &self.leases[&lease];
             self.membership.record_lease(lease, entry);
@@ -268,13 +309,8 @@ impl AuthorityState {
         }
     }
 
-    pub(super) fn release_leases(&mut self, version: StoredVersion) {
-        let due = self.list_leases_where(|entry| {
-            entry.state == LeaseState::Ended
-                && (entry.end_cause == Some(EndCause::Revoked)
-                    || self.silence_clock >= entry.renewed_at + HOLD_RELEASE_DELAY)
-        });
-        for lease in due {
+    fn release_leases(&mut self, version: StoredVersion, leases: Vec<LeaseId>) {
+        for lease in leases {
             let entry = self.leases.remove(&lease).expect("the lease was listed");
             self.shares.release(&entry.principal, 1);
             let mut evicted = entry.token;

@@ -14,6 +14,7 @@
 //! Silence is measured on a clock in the log, to which each entry adds the monotonic time since the
 //! previous one. A change of leader does not reset it, and an outage adds at most two seconds.
 
+mod deadlines;
 mod election;
 mod leader;
 mod lease;

@@ -14,6 +14,7 @@ use jovial_types::schema::FormatHistory;
 use jovial_types::{Epoch, Error, LeaseId, NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::deadlines::DeadlineCache;
 use super::election::Role;
 use super::lease::Lease;
 use super::membership::MembershipLog;
@@ -106,6 +107,8 @@ pub(crate) struct AuthorityState {
     pub(super) latest_jump: Option<TimelineJump>,
     /// The latest batch's `lead`. The timeline keeps most of it while this replica is down.
     pub(super) lead: Duration,
+    #[serde(skip)]
+    pub(super) deadlines: DeadlineCache,
 }
 
 impl Stored for Command {
@@ -235,6 +238,7 @@ impl AuthorityState {
             *role = Role::new(Epoch(skip(role.epoch.0)));
         }
         self.leases.clear();
+        self.deadlines = DeadlineCache::default();
         self.lease_tokens.clear();
         self.released_tokens.clear();
         self.shares = FairShare::default();
@@ -286,9 +290,7 @@ impl AuthorityState {
         let results =
             requests.map(|(principal, request)| self.apply_request(version, principal, request));
         let results = results.collect();
-        self.expire_silent_leases(batch.is_grace_period);
-        self.end_leases(batch.published);
-        self.release_leases(version);
+        self.advance_leases(version, batch.is_grace_period, batch.published);
         results
     }
 

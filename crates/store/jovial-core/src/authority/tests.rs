@@ -6,6 +6,7 @@ use jovial_proto::control::{
 };
 use jovial_types::{Epoch, ErrorKind, LeaseId, NodeId, Result, Timestamp};
 
+use super::deadlines::LeaseDeadlines;
 use super::election::MAX_VACANT_ROLES;
 use super::lease::MAX_LEASES;
 use super::state::{Batch, Command};
@@ -61,6 +62,10 @@ impl TestAuthority {
         assert!(self.state.leases.values().all(|lease| lease.expiry < self.state.timeline.ceiling));
         let usage = self.state.leases.values().map(|lease| 1 + lease.campaigns.count_waiting());
         assert_eq!(self.state.shares.total(), usage.sum::<usize>());
+        let cached = self.state.deadlines.0.unwrap();
+        let exact = LeaseDeadlines::from_iter(self.state.leases.values());
+        assert_eq!((cached.fence, cached.release), (exact.fence, exact.release));
+        assert!(exact.silence.is_none_or(|it| cached.silence.unwrap() <= it));
         result
     }
 
@@ -454,4 +459,17 @@ fn replay_stored_version_4() {
 fn replay_stored_version_5() {
     let file = include_bytes!("../control/golden/authority.v5");
     crate::control::replay_golden_steps(file, AuthorityState::apply_command);
+}
+
+#[test]
+fn scan_the_leases_only_at_their_earliest_deadline() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let (leases, mut deadlines) = ([authority.open(), authority.open()], Vec::new());
+    for _ in 0..4 * DEFAULT_LEASE_DURATION.as_secs() {
+        authority.advance(1, &leases);
+        deadlines.push(authority.state.deadlines.0.unwrap().silence);
+    }
+    // Each scan finds a later deadline, since the leases were renewed.
+    deadlines.dedup();
+    assert!((4..=6).contains(&deadlines.len()), "deadlines={deadlines:?}");
 }
