@@ -139,7 +139,6 @@ impl Generator {
 }
 
 /// Returns the bytes of the rows, and whether the first page needed no read thread.
-#[allow(unused_mut, reason = "earlier versions take a shared reference")]
 fn run_read(engine: &Engine, group: usize, timestamp: Timestamp, mut query: Query) -> (u64, bool) {
     let (mut byte_count, mut is_inline) = (0, true);
     loop {
@@ -165,6 +164,8 @@ pub fn run_benchmark() {
     let (mut scheduler, mut generator) = (Scheduler::new(shared.clone()), Generator::new());
     let (mut costs, mut unsaved_bytes) = (Costs::default(), [0; GROUP_COUNT]);
     let (mut inline_count, mut returned_bytes) = (0, 0);
+    let buffer_scale = read_setting("BUFFER_SCALE", 1.0) as usize;
+    let prefetches = read_setting("PREFETCH", 1.0) > 0.0;
     let other_memory = vec![1_u8; 2 << 20];
     let run_flushes = || {
         let earlier_bytes = shared.metrics.flushed_bytes.load(Relaxed);
@@ -184,14 +185,18 @@ pub fn run_benchmark() {
             // A node's other work evicts the core's caches between two rounds.
             black_box(other_memory.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
             let micros = START_MICROS + second * 1_000_000 + round * 1_000_000 / ROUNDS_PER_SEC;
-            let writes = Vec::from_iter(
+            let mut writes = Vec::from_iter(
                 (0..WRITES_PER_ROUND as u64).map(|it| generator.draw_write(Timestamp(micros + it))),
             );
+            writes.sort_by_key(|(group, _)| *group);
             for (group, command) in &writes {
                 let StorageCommand::Write { rows, .. } = command else { unreachable!() };
                 unsaved_bytes[*group] += rows.byte_count();
             }
             costs.measure_work(Work::Write, || {
+                for run in writes.chunk_by(|left, right| left.0 == right.0).filter(|_| prefetches) {
+                    engine.prefetch_commands(GroupId(run[0].0 as _), run.iter().map(|it| &it.1));
+                }
                 for (group, command) in writes {
                     engine.execute(GroupId(group as _), command);
                 }
@@ -213,8 +218,8 @@ pub fn run_benchmark() {
                 costs.measure_work(Work::Scan, || run_read(&engine, group, timestamp, query).0);
             }
             let group = (0..GROUP_COUNT).max_by_key(|index| unsaved_bytes[*index]).unwrap();
-            if unsaved_bytes[group] > GROUP_FLUSH_BYTES
-                || unsaved_bytes.iter().sum::<usize>() > TOTAL_FLUSH_BYTES
+            if unsaved_bytes[group] > buffer_scale * GROUP_FLUSH_BYTES
+                || unsaved_bytes.iter().sum::<usize>() > buffer_scale * TOTAL_FLUSH_BYTES
             {
                 unsaved_bytes[group] = 0;
                 let collections = (0..generator.retractable_rows.len() as u32).map(CollectionId);

@@ -146,9 +146,11 @@ fn run_flushes(shared: &Arc<Shared>, stop: &StopSignal) {
 fn run_compactions(shared: &Shared, stop: &StopSignal, queue: &Receiver<Compaction>) {
     lower_thread_priority(10);
     while let Some(compaction) = stop.receive(queue) {
-        let mut step_start = Instant::now();
+        let (mut step_start, extra_bytes_per_sec) =
+            (Instant::now(), compaction.extra_bytes_per_sec);
         let pause = || {
-            let bytes_per_sec = shared.metrics.compaction_bytes_per_sec.load(Relaxed).max(1);
+            let bytes_per_sec =
+                shared.metrics.compaction_bytes_per_sec.load(Relaxed).max(1) + extra_bytes_per_sec;
             let step =
                 Duration::from_secs_f64(PROGRESS_INTERVAL_BYTES as f64 / bytes_per_sec as f64);
             let is_running = stop.sleep(step.saturating_sub(step_start.elapsed()));

@@ -55,6 +55,8 @@ pub(crate) struct Compaction {
     is_full: bool,
     estimated_bytes: u64,
     written_bytes: Arc<AtomicU64>,
+    /// The input that it may consume beyond its share of the engine's rate.
+    pub extra_bytes_per_sec: u64,
 }
 
 impl Compaction {
@@ -78,7 +80,16 @@ impl Compaction {
             output: None,
         });
         let (group, generation) = (group.clone(), state.generation);
-        Self { group, generation, input_ids, inputs, is_full, estimated_bytes, written_bytes }
+        Self {
+            group,
+            generation,
+            input_ids,
+            inputs,
+            is_full,
+            estimated_bytes,
+            written_bytes,
+            extra_bytes_per_sec: 0,
+        }
     }
 
     /// Writes the output and hands it to the flush threads. Calls `pause` after each

@@ -137,6 +137,7 @@ impl Cursor {
             Input::Blocks { block, reader, bounds } => {
                 let mut offset = self.span.end;
                 if offset == block.len() {
+                    *block = Bytes::new();
                     let Some(next) = reader.read_next_block()? else { return Ok(false) };
                     (*block, offset) = (next, 0);
                 }

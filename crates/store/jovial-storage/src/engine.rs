@@ -268,6 +268,23 @@ impl Engine {
         }
     }
 
+    /// Makes the `execute` of each of `commands` faster, if that follows soon.
+    pub fn prefetch_commands<'a>(
+        &self,
+        group: GroupId,
+        commands: impl Iterator<Item = &'a StorageCommand> + Clone,
+    ) {
+        let writes = commands.filter_map(|command| match command {
+            StorageCommand::Write { collection, rows, .. } => {
+                Some((Owner::Collection(*collection), rows.byte_count()))
+            }
+            _ => None,
+        });
+        if writes.clone().nth(1).is_some() {
+            self.shared.get_group(group).state.lock().active.prefetch_writes(writes);
+        }
+    }
+
     /// Fixes the data of a read as the preceding commands left it, without waiting for the disk.
     pub fn pin_read(&self, group: GroupId, timestamp: Timestamp, query: Query) -> PinnedRead {
         PinnedRead::new(self.shared.clone(), self.shared.get_group(group), timestamp, query)

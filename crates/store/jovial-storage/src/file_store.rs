@@ -28,6 +28,8 @@ const MAX_OPEN_FILE_COUNT: usize = 384;
 const CACHE_SHARD_COUNT: usize = 4;
 /// The write-back unit. A sync of the write-ahead log queues behind at most one for each writer.
 const WRITE_BACK_BYTES: usize = 512 << 10;
+/// The most that one system call reads for a verification.
+const VERIFIED_CHUNK_BYTES: u64 = 64 << 10;
 /// A frame above this size is compared with the size of its file before memory is allocated for it.
 const MAX_UNCHECKED_FRAME_BYTES: u32 = 64 << 10;
 
@@ -288,6 +290,24 @@ impl StoredFile {
         load: impl FnOnce() -> Result<Bytes>,
     ) -> Result<Bytes> {
         self.store.blocks.get_or_insert_with(&(self.id, key), load)
+    }
+
+    /// Verifies at least the first of the frames that start in `range`, in a complete file of `size`.
+    /// Returns the end of the last that it has verified.
+    pub fn verify_frames(&self, range: Range<u64>, size: u64) -> Result<u64> {
+        let mut buffer = vec![0; (range.end - range.start).min(VERIFIED_CHUNK_BYTES) as usize];
+        self.read_at(&mut buffer, range.start)?;
+        let (mut rest, mut offset) = (&buffer[..], range.start);
+        while let Some(prefix) = rest.first_chunk()
+            && let Some(frame) = rest.get(..frame::decode_frame_length(prefix) as usize)
+            && frame::decode_frame(frame, self.salt, offset).is_some()
+        {
+            (rest, offset) = (&rest[frame.len()..], offset + frame.len() as u64);
+        }
+        if rest.is_empty() {
+            return Ok(offset);
+        }
+        Ok(self.verify_frame(offset, size, size)?.expect("the file is complete"))
     }
 
     /// Verifies the frame at `offset`, in a file whose final size is `size`, and returns its end.

@@ -45,7 +45,8 @@ struct GroupHistory {
     group: Arc<Group>,
     ingested_bytes: u64,
     last_write: Instant,
-    last_full_merge: Instant,
+    /// When the last full merge began, and `ingested_bytes` at that time.
+    last_full_merge: (Instant, u64),
     next_review: Instant,
     next_flush_retry: Instant,
     /// When `CheckpointDue` was last emitted, and the group's `checkpoint_count` at that time.
@@ -121,7 +122,7 @@ impl Scheduler {
                 group: group.clone(),
                 ingested_bytes: 0,
                 last_write: now,
-                last_full_merge: now,
+                last_full_merge: (now, 0),
                 next_review: now,
                 next_flush_retry: now,
                 checkpoint_request: None,
@@ -282,13 +283,24 @@ impl GroupHistory {
 
         let is_admitted = |(_, byte_count): &(_, u64)| usage.admits_compaction(*byte_count, space);
         let full_merge = self.plan_full_merge(shared, now).filter(is_admitted);
+        let is_urgent = self.durable_estimate.2.is_full_merge_urgent();
+        let mut extra_bytes_per_sec = 0;
         if full_merge.is_some() {
-            self.last_full_merge = now;
+            let (time, byte_count) =
+                std::mem::replace(&mut self.last_full_merge, (now, self.ingested_bytes));
+            let interval = (now - time).max(REVIEW_INTERVAL);
+            let rate = (self.ingested_bytes - byte_count) as f64 / interval.as_secs_f64();
+            extra_bytes_per_sec = u64::from(is_urgent) * policy::URGENT_RATE_FACTOR * rate as u64;
         }
         let needs_space = full_merge.is_none() && shared.metrics.is_disk_nearly_full();
         let version = needs_space.then(|| group.state.lock().version.clone());
         let rewrite = version.and_then(|version| plan_file_rewrite(&version, is_admitted));
         let mut state = group.state.lock();
+        // A full merge needs a moment without another, which overlapping ones would never leave.
+        let file_count = state.version.batches.len();
+        if is_urgent && !state.compactions.is_empty() && file_count < MAX_FILE_COUNT / 2 {
+            return None;
+        }
         let (input_ids, estimated_bytes) = full_merge
             .or(rewrite.filter(|_| state.compactions.is_empty()))
             .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
@@ -296,14 +308,16 @@ impl GroupHistory {
             .or_else(|| plan_format_upgrade(&state).filter(is_admitted))?;
         (state.generation == generation).then(|| {
             usage.add_compaction(estimated_bytes, 0);
-            Compaction::begin(&group, &mut state, input_ids, estimated_bytes)
+            let mut compaction = Compaction::begin(&group, &mut state, input_ids, estimated_bytes);
+            compaction.extra_bytes_per_sec = extra_bytes_per_sec;
+            compaction
         })
     }
 
     fn get_activity(&self, shared: &Shared, now: Instant) -> GroupActivity {
         GroupActivity {
             is_eager: self.is_idle(shared, now) || shared.metrics.is_disk_nearly_full(),
-            time_since_full_merge: now.duration_since(self.last_full_merge),
+            time_since_full_merge: now.duration_since(self.last_full_merge.0),
         }
     }
 

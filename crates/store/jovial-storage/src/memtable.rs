@@ -10,6 +10,7 @@ use jovial_types::{CollectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::edits::{Alias, Edits, Owner};
+use crate::prefetch::prefetch_value;
 use crate::segment::Segment;
 use crate::source::Source;
 use crate::update::TimeBounds;
@@ -104,6 +105,14 @@ impl Memtable {
         let input_bytes = segments.push(timestamp, rows, self.segment_bytes);
         self.byte_count += segments.byte_count;
         input_bytes
+    }
+
+    /// Starts to load what writes of these sizes to these owners need. A write by itself waits for
+    /// four misses of the CPU's cache in sequence, and each pass here overlaps one of them.
+    pub fn prefetch_writes(&self, writes: impl Iterator<Item = (Owner, usize)> + Clone) {
+        let tails = writes.filter_map(|(owner, size)| Some((&self.owners.get(&owner)?.tail, size)));
+        tails.clone().for_each(|(tail, _)| prefetch_value::<Segment>(tail));
+        tails.for_each(|(tail, row_bytes)| tail.prefetch_end(row_bytes));
     }
 
     fn remove_owner(&mut self, owner: Owner) -> Option<OwnerSegments> {

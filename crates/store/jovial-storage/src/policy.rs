@@ -19,6 +19,12 @@ const MIN_GROWTH_FACTOR: u64 = 5;
 const BACKGROUND_BYTES_PER_SEC: u64 = 1 << 20;
 const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The share of garbage at which a busy group is rewritten without regard to that rate.
+const MAX_GARBAGE_PERCENT: u64 = 70;
+/// That merge consumes this many bytes for each that its group ingests, on top of its ordinary rate.
+/// The garbage that is written meanwhile is then well below what it frees.
+pub(crate) const URGENT_RATE_FACTOR: u64 = 4;
+
 /// The rate of compaction on a node without writes, which leaves most of a slow disk free.
 const MIN_COMPACTION_BYTES_PER_SEC: u64 = 24 << 20;
 /// The number of files in a group at which compaction also consumes one byte for each ingested byte.
@@ -90,6 +96,10 @@ impl SpaceEstimate {
         estimate
     }
 
+    pub fn is_full_merge_urgent(&self) -> bool {
+        self.garbage_bytes * 100 > self.total_bytes * MAX_GARBAGE_PERCENT
+    }
+
     pub fn justifies_full_merge(&self, activity: GroupActivity) -> bool {
         let background_interval = Duration::from_secs(self.total_bytes / BACKGROUND_BYTES_PER_SEC);
         let garbage_percent_limit = if activity.is_eager {
@@ -98,7 +108,7 @@ impl SpaceEstimate {
         {
             20
         } else {
-            70
+            MAX_GARBAGE_PERCENT
         };
         self.garbage_bytes * 100 > self.total_bytes * garbage_percent_limit
             || (activity.is_eager && self.unmerged_bytes * 2 > self.total_bytes)

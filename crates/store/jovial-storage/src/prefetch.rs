@@ -5,9 +5,14 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts to load `value` into the CPU's cache.
 #[inline]
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Like `prefetch_value`, for any address.
+#[inline]
+pub(crate) fn prefetch_bytes(start: *const u8, byte_count: usize) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + byte_count).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

@@ -11,7 +11,7 @@ use jovial_types::Timestamp;
 use parking_lot::Mutex;
 
 use crate::key_code::compute_key_code;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::update::{
     Abbreviation, Order, TimeBounds, Update, UpdateSpan, View, get_prefix, split_sum,
 };
@@ -19,6 +19,7 @@ use crate::update::{
 const SAMPLE_INTERVAL: usize = 8;
 const PREFETCH_COUNT: usize = 16;
 const PREFETCHED_ROW_BYTES: usize = 192;
+const PREFETCHED_WRITE_BYTES: usize = 1 << 10;
 /// Sorting a segment costs about as much as filtering it this many times.
 const MAX_FILTER_COUNT: u32 = 128;
 /// Filtering this many rows costs about as much as a seek among them.
@@ -127,6 +128,12 @@ impl Segment {
         self.bounds.include(timestamp);
         self.indexes.take();
         *self.filter_count.get_mut() = 0;
+    }
+
+    /// Starts to load the memory that a `push` of `row_bytes` writes.
+    pub fn prefetch_end(&self, row_bytes: usize) {
+        prefetch_bytes(self.buffer.as_ptr_range().end, row_bytes.min(PREFETCHED_WRITE_BYTES));
+        prefetch_bytes(self.writes.as_ptr_range().end.cast(), size_of::<Write>());
     }
 
     pub fn set_timestamp(&mut self, timestamp: Timestamp) {

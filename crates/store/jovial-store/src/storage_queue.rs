@@ -25,6 +25,8 @@ use crate::responder::ClientHandle;
 const MAX_INLINE_TASK_COUNT: usize = 256;
 /// While the data thread is busy.
 const MAX_BUSY_INLINE_TASK_COUNT: usize = 64;
+/// The memory that this many writes touch stays in the CPU's cache.
+const PREFETCHED_TASK_COUNT: usize = 64;
 /// A batch reads cached ranges for this long. It leaves the rest to the read threads, which serve tenants in turn.
 const MAX_CACHED_READ_TIME: Duration = Duration::from_millis(1);
 
@@ -41,7 +43,34 @@ pub struct ReadTask {
     pub permit: Option<Permit>,
 }
 
+/// Runs `tasks` in order. Passes the clients that need a flush to `handle_client`.
+fn run_tasks(
+    member: &Member,
+    tasks: &mut Vec<StorageTask>,
+    mut handle_client: impl FnMut(Arc<ClientHandle>),
+) {
+    let (mut tasks, mut read_time) = (tasks.drain(..), Duration::ZERO);
+    while let Some(window) = tasks.as_slice().chunks(PREFETCHED_TASK_COUNT).next() {
+        let get_group = |task: &StorageTask| task.get_command().map(|(group, _)| group);
+        for run in window.chunk_by(|left, right| get_group(left) == get_group(right)) {
+            if let Some(group) = get_group(&run[0]) {
+                let commands = run.iter().filter_map(|task| Some(task.get_command()?.1));
+                member.engine.prefetch_commands(group, commands);
+            }
+        }
+        let window = tasks.by_ref().take(PREFETCHED_TASK_COUNT);
+        window.filter_map(|task| task.run(member, &mut read_time)).for_each(&mut handle_client);
+    }
+}
+
 impl StorageTask {
+    fn get_command(&self) -> Option<(GroupId, &StorageCommand)> {
+        match self {
+            Self::Command(group, command) => Some((*group, command)),
+            Self::Read(_) => None,
+        }
+    }
+
     /// Returns the client for which it queued a response. The caller flushes its sender.
     fn run(self, member: &Member, cached_read_time: &mut Duration) -> Option<Arc<ClientHandle>> {
         match self {
@@ -105,11 +134,11 @@ impl StorageQueue {
     pub fn start(member: Arc<Member>) -> io::Result<Self> {
         let shared = member.clone();
         let submitted = BatchQueue::start("apply", move |batches: &mut Vec<Vec<StorageTask>>| {
-            let mut read_time = Duration::ZERO;
-            for client in
-                batches.drain(..).flatten().filter_map(|task| task.run(&shared, &mut read_time))
-            {
-                client.sender.flush();
+            for mut batch in batches.drain(..) {
+                // The first flush of a client writes all its pages of the batch.
+                let mut clients = Vec::new();
+                run_tasks(&shared, &mut batch, |client| clients.push(client));
+                clients.into_iter().for_each(|client| _ = client.sender.flush());
             }
             Duration::MAX
         })?;
@@ -129,10 +158,7 @@ impl StorageQueue {
         let max_count =
             if should_offload { MAX_BUSY_INLINE_TASK_COUNT } else { MAX_INLINE_TASK_COUNT };
         if self.submitted.is_idle() && self.batch.len() <= max_count {
-            let mut read_time = Duration::ZERO;
-            let clients =
-                self.batch.drain(..).filter_map(|task| task.run(&self.member, &mut read_time));
-            return clients.for_each(handle_client);
+            return run_tasks(&self.member, &mut self.batch, handle_client);
         }
         self.submitted.push(take_items(&mut self.batch));
     }

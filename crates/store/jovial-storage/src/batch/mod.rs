@@ -178,10 +178,13 @@ impl BatchFile {
     /// or after `target`. Returns that end.
     pub fn verify_through(&self, mut offset: u64, target: u64) -> Result<u64> {
         let size = self.size();
-        while offset < target.min(size) {
-            offset = match self.find_dropped_ranges(offset..offset + 1) {
-                [dropped, ..] => dropped.end,
-                [] => self.file.verify_frame(offset, size, size)?.expect("the file is complete"),
+        let target = target.min(size);
+        while offset < target {
+            offset = match self.find_dropped_ranges(offset..target).first() {
+                Some(dropped) if dropped.start <= offset => dropped.end,
+                dropped => {
+                    self.file.verify_frames(offset..dropped.map_or(target, |it| it.start), size)?
+                }
             };
         }
         Ok(offset)

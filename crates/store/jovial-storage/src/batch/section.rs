@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use jovial_types::{KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -332,7 +332,7 @@ impl SectionReader {
     fn read_ahead_from(&mut self, handle: FrameHandle) -> Option<Bytes> {
         let (offset, bytes) = &self.read_ahead;
         if handle.offset < *offset || handle.end() > offset + bytes.len() as u64 {
-            self.read_ahead = Default::default();
+            let (_, previous) = std::mem::take(&mut self.read_ahead);
             let max_end = handle.offset.checked_add(self.read_bytes.min(MAX_READ_AHEAD_BYTES))?;
             let mut end = handle.end();
             for block_index in self.next_block_index..self.section.block_count as usize {
@@ -344,9 +344,14 @@ impl SectionReader {
             if end == handle.end() || end > i64::MAX as u64 {
                 return None;
             }
-            let mut bytes = vec![0; (end - handle.offset) as usize];
+            // The previous buffer is still in the CPU's cache, and needs no zeros.
+            let mut bytes = previous.try_into_mut().unwrap_or_default();
+            if bytes.capacity() < MAX_READ_AHEAD_BYTES as usize {
+                bytes = BytesMut::with_capacity(MAX_READ_AHEAD_BYTES as usize);
+            }
+            bytes.resize((end - handle.offset) as usize, 0);
             self.file.read_at(&mut bytes, handle.offset).ok()?;
-            self.read_ahead = (handle.offset, bytes.into());
+            self.read_ahead = (handle.offset, bytes.freeze());
         }
         let (offset, bytes) = &self.read_ahead;
         let frame = &bytes[(handle.offset - offset) as usize..][..handle.length as usize];
@@ -354,7 +359,7 @@ impl SectionReader {
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
-        self.read_ahead.1.len()
+        if self.read_ahead.1.is_empty() { 0 } else { MAX_READ_AHEAD_BYTES as usize }
     }
 
     pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {

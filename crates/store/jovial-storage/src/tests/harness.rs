@@ -132,11 +132,16 @@ impl TestEngine {
         result
     }
 
+    /// Lets a second pass, and returns the compactions that the scheduler then begins.
+    pub fn plan_compactions(&mut self) -> Vec<Compaction> {
+        self.now += Duration::from_secs(1);
+        self.scheduler.tick(self.now)
+    }
+
     /// Does what the background threads and the driver would do in `seconds`.
     pub fn run_background(&mut self, seconds: u32) {
         for _ in 0..seconds {
-            self.now += Duration::from_secs(1);
-            for compaction in self.scheduler.tick(self.now) {
+            for compaction in self.plan_compactions() {
                 // A compaction may be abandoned for lack of space.
                 let _ = compaction.run(&self.engine.shared, || true);
             }

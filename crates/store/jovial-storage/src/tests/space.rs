@@ -96,6 +96,34 @@ fn bound_the_file_count_and_the_write_amplification() {
 }
 
 #[test]
+fn give_a_full_merge_priority_and_speed_under_heavy_updates() {
+    let mut node = TestEngine::new();
+    let mut timestamp = 0;
+    let mut write_files = |node: &TestEngine, diffs: &[i64]| {
+        for diff in diffs {
+            timestamp += 1;
+            node.write_keys(0..1000, timestamp, *diff);
+            advance_since(node, timestamp);
+            node.write_checkpoint(timestamp);
+        }
+    };
+    write_files(&node, &[1; 8]);
+    let tiered = node.plan_compactions().pop().expect("eight files make a tiered merge");
+    assert_eq!(tiered.extra_bytes_per_sec, 0);
+
+    write_files(&node, &[-1, 1].repeat(12));
+    assert!(node.plan_compactions().is_empty(), "a second tiered merge would delay the full one");
+    tiered.run(&node.engine.shared, || true).unwrap();
+    node.run_flushes();
+    let full = node.plan_compactions().pop().expect("the full merge is due");
+    let ingested_bytes = node.engine.statistics().ingested_bytes;
+    assert!(full.extra_bytes_per_sec > ingested_bytes, "{}", full.extra_bytes_per_sec);
+    full.run(&node.engine.shared, || true).unwrap();
+    node.run_flushes();
+    assert_eq!(node.engine.statistics().file_count, 1);
+}
+
+#[test]
 fn commit_flushed_staged_rows_without_rewriting_them() {
     let node = TestEngine::new();
     let stage = StageId { lease: LeaseId(1), stage: 1 };
