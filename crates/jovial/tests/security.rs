@@ -755,3 +755,31 @@ async fn deny_worker_the_created_and_restored_views_of_another_cluster() {
         assert_eq!(worker.is_denied(Request::Data(request)).await, is_expected, "{name}");
     }
 }
+
+#[tokio::test]
+async fn fence_campaign_after_change_of_name_that_heartbeat_has_not_noticed() {
+    let cluster = start_cluster();
+    let issue =
+        |name| cluster.issue_credential(name, &"session".parse().unwrap()).unwrap().unwrap();
+    let (directory, renamed_directory) = (issue("first"), issue("second"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut config = jovial_client::ClientConfig::new(cluster.addresses());
+    config.security = Security::from_directory(&directory).unwrap();
+    (config.timeout, config.heartbeat_runtime) = (TIMEOUT, Some(runtime.handle().clone()));
+    let security = config.security.clone();
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let heartbeat_thread = std::thread::spawn(move || runtime.block_on(stopped).map(|()| runtime));
+    let client = jovial_client::Client::connect(config).await.unwrap();
+    let options = jovial_client::LeaseOptions::new(OwnerKind::Session, "test");
+    let lease = client.open_lease(options).await.unwrap();
+    stop.send(()).unwrap();
+    let stalled_runtime = heartbeat_thread.join().unwrap().unwrap();
+
+    for entry in std::fs::read_dir(renamed_directory).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+    common::wait_until("the new name", || &*security.get_principal().name == "second");
+    let result = lease.open_election("session/idempotency").campaign().await;
+    stalled_runtime.shutdown_background();
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Fenced);
+}

@@ -84,7 +84,7 @@ impl Election {
             tokio::select! {
                 () = lease.record().wait_until_ended() => {}
                 victory = self.wait_for_victory(candidacy.campaign) => {
-                    if let Some(victory) = victory? {
+                    if let Some(victory) = victory.map_err(|error| lease.interpret_denial(error))? {
                         candidacy.is_won = true;
                         // The answer may have waited, in a paused process, until its epoch ended.
                         let leadership = self.assume_leadership(&victory);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jovial_client::{Client, ErrorKind, Lease, LeaseOptions, Result};
+use jovial_client::{Client, Error, ErrorKind, Lease, LeaseOptions, LeaseState, Result};
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::{LeaseRegistration, METRICS};
@@ -54,8 +54,13 @@ pub async fn serve_under_leases<F: Future<Output = Result<()>>>(
             result = serve(lease.clone()) => Some(result),
             () = reset_watchdog_until_ended(&lease) => None,
         };
+        // After a change of the process's name, the store denies any use of the earlier lease.
+        let is_fenced = |error: &Error| match error.kind {
+            ErrorKind::Denied => lease.state() == LeaseState::Fenced,
+            kind => kind == ErrorKind::Fenced,
+        };
         match result {
-            Some(result) if !result.as_ref().is_err_and(|e| e.kind == ErrorKind::Fenced) => {
+            Some(result) if !result.as_ref().is_err_and(is_fenced) => {
                 if let Err(error) = lease.with_timeout(CLOSE_TIMEOUT).request_close().await {
                     tracing::warn!(%error, "leaving the lease to expire");
                 }
