@@ -31,10 +31,15 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 struct CachedEstimate(Weak<Version>, Weak<Sinces>, SpaceEstimate);
 
 impl CachedEstimate {
-    fn get_or_compute(&mut self, version: &Arc<Version>, sinces: &Arc<Sinces>) -> SpaceEstimate {
-        let inputs = (Arc::downgrade(version), Arc::downgrade(sinces));
+    fn get_or_compute(
+        &mut self,
+        version: &Arc<Version>,
+        sinces: Option<&Arc<Sinces>>,
+    ) -> SpaceEstimate {
+        let inputs = (Arc::downgrade(version), sinces.map_or_else(Weak::new, Arc::downgrade));
         if !(self.0.ptr_eq(&inputs.0) && self.1.ptr_eq(&inputs.1)) {
-            *self = Self(inputs.0, inputs.1, SpaceEstimate::compute(version, sinces));
+            *self =
+                Self(inputs.0, inputs.1, SpaceEstimate::compute(version, sinces.map(Arc::as_ref)));
         }
         self.2
     }
@@ -54,6 +59,8 @@ struct GroupHistory {
     /// With the sinces of the durable checkpoint, and with the latest ones.
     durable_estimate: CachedEstimate,
     latest_estimate: CachedEstimate,
+    /// With any sinces. It changes only with the files, and mostly makes `latest_estimate` needless.
+    highest_estimate: CachedEstimate,
 }
 
 /// The totals over all groups at one time.
@@ -128,6 +135,7 @@ impl Scheduler {
                 checkpoint_request: None,
                 durable_estimate: CachedEstimate::default(),
                 latest_estimate: CachedEstimate::default(),
+                highest_estimate: CachedEstimate::default(),
             });
             let state = group.state.lock();
             if state.ingested_bytes != history.ingested_bytes {
@@ -335,7 +343,7 @@ impl GroupHistory {
         let (version, edits) = (state.version.clone(), state.active.edits.clone());
         drop(state);
         let dropped_bytes = policy::measure_dropped_bytes(&version, &edits);
-        let mut estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
+        let mut estimate = self.durable_estimate.get_or_compute(&version, Some(&version.sinces));
         estimate.garbage_bytes += dropped_bytes;
         dropped_bytes > 0 && estimate.justifies_full_merge(self.get_activity(shared, now))
     }
@@ -353,7 +361,7 @@ impl GroupHistory {
         drop(state);
 
         let activity = self.get_activity(shared, now);
-        let estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
+        let estimate = self.durable_estimate.get_or_compute(&version, Some(&version.sinces));
         let is_justified = estimate.justifies_full_merge(activity);
         let needs_checkpoint = (self.is_idle(shared, now) && has_commands)
             || (activity.is_eager && has_edits)
@@ -361,8 +369,12 @@ impl GroupHistory {
             || (!is_justified
                 && !is_compacting
                 && self
+                    .highest_estimate
+                    .get_or_compute(&version, None)
+                    .justifies_full_merge(activity)
+                && self
                     .latest_estimate
-                    .get_or_compute(&version, &latest_sinces)
+                    .get_or_compute(&version, Some(&latest_sinces))
                     .justifies_full_merge(activity));
         if needs_checkpoint && !waits_for_flush {
             self.request_checkpoint(shared, now);

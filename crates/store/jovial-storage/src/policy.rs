@@ -76,7 +76,8 @@ pub(crate) struct GroupActivity {
 }
 
 impl SpaceEstimate {
-    pub fn compute(version: &Version, sinces: &Sinces) -> Self {
+    /// Without `sinces`, returns the highest estimate that any give.
+    pub fn compute(version: &Version, sinces: Option<&Sinces>) -> Self {
         let mut estimate = Self::default();
         for batch in &version.batches {
             let stored_bytes: u64 = batch.file.runs.iter().map(|run| run.byte_count()).sum();
@@ -85,7 +86,7 @@ impl SpaceEstimate {
             for (owner, max_timestamp, run) in batch.list_live_runs() {
                 estimate.garbage_bytes -= run.byte_count();
                 let is_merged = batch.is_fully_merged && max_timestamp == Default::default();
-                if !is_merged && max_timestamp <= sinces.get(owner) {
+                if !is_merged && sinces.is_none_or(|sinces| max_timestamp <= sinces.get(owner)) {
                     let extra_section_bytes = run.byte_count() - run.by_key.byte_count;
                     estimate.garbage_bytes += extra_section_bytes + 2 * run.retraction_bytes;
                     estimate.unmerged_bytes += run.byte_count();

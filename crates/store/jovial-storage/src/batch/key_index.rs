@@ -45,7 +45,7 @@ pub(crate) struct SummaryBuilder {
     records: Vec<u8>,
     entries: Vec<u8>,
     /// It lacks a block, which was malformed or exceeded `max_bytes`.
-    is_incomplete: bool,
+    pub is_incomplete: bool,
 }
 
 impl SummaryBuilder {
