@@ -11,8 +11,6 @@ use std::time::Duration;
 pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(50);
 /// A deferred write may be this early, in order to share a wake-up.
 const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
-/// The wait of a gathered write without pressure.
-const MIN_GATHER_DELAY: Duration = Duration::from_millis(10);
 /// Under pressure, the replies to requests that were sent together spread over this many batches.
 const BATCHES_PER_GATHER: u32 = 4;
 
@@ -24,7 +22,7 @@ pub enum WriteClass {
     /// It leaves with all others of its class, at most once in an interval.
     Batched,
     /// More messages will follow it soon. It leaves with another write, or with all others of its class
-    /// within 10 ms, or four intervals if that is longer.
+    /// within four intervals.
     Gathered,
     /// It waits up to [`MAX_WRITE_DELAY`] for another write.
     Deferrable,
@@ -73,9 +71,7 @@ impl<K: Copy + Ord> LinkScheduler<K> {
             _ if self.batched.contains(&key) || self.gathered.contains(&key) => return,
             WriteClass::Gathered => {
                 if self.gathered.is_empty() {
-                    self.gathered_until = now
-                        + (self.batch_interval * BATCHES_PER_GATHER)
-                            .clamp(MIN_GATHER_DELAY, MAX_WRITE_DELAY);
+                    self.gathered_until = now + (self.batch_interval * BATCHES_PER_GATHER).min(MAX_WRITE_DELAY);
                 }
                 self.gathered.insert(key);
             }
@@ -162,18 +158,27 @@ mod tests {
     #[test]
     fn write_gathered_messages_together_or_with_an_earlier_write() {
         let (mut scheduler, at) = (LinkScheduler::default(), Duration::from_millis);
+        scheduler.release_batch(at(0), at(3));
         scheduler.schedule_write(at(0), 'a', WriteClass::Deferrable);
         for (time, key) in [(0, 'a'), (4, 'b'), (4, 'c'), (8, 'a')] {
             scheduler.schedule_write(at(time), key, WriteClass::Gathered);
         }
         scheduler.schedule_write(at(8), 'c', WriteClass::Urgent);
         assert_eq!([scheduler.pop_due(at(8)), scheduler.pop_due(at(8))], [Some('c'), None]);
-        assert_eq!(scheduler.get_deadline(), Some(MIN_GATHER_DELAY));
-        let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(MIN_GATHER_DELAY)));
+        assert_eq!(scheduler.get_deadline(), Some(at(12)));
+        let written = String::from_iter(std::iter::from_fn(|| scheduler.pop_due(at(12))));
         assert_eq!((written.as_str(), scheduler.get_deadline()), ("ab", None));
         scheduler.release_batch(at(20), at(8));
         scheduler.schedule_write(at(20), 'a', WriteClass::Gathered);
         assert_eq!(scheduler.get_deadline(), Some(at(52)));
+    }
+
+    #[test]
+    fn write_gathered_message_at_once_without_pressure() {
+        let (mut scheduler, now) = (LinkScheduler::default(), Duration::from_secs(1));
+        scheduler.release_batch(now, Duration::ZERO);
+        scheduler.schedule_write(now, 'a', WriteClass::Gathered);
+        assert_eq!(scheduler.pop_due(now), Some('a'));
     }
 
     #[test]

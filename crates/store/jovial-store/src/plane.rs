@@ -55,7 +55,9 @@ impl HostedPlane for DataPlane {
         self.set_storage_refusal(pressure.map(describe_pressure), is_disk_nearly_full);
         self.replicas_mut().set_disk_level(member.engine.get_disk_level());
         self.replicas_mut().set_busy(member.batching.is_data_thread_busy());
-        self.set_job_runner(member.batching.get_policy().should_offload.then_some(run_jobs));
+        let policy = member.batching.get_policy();
+        self.set_job_runner(policy.should_offload.then_some(run_jobs));
+        self.set_round_interval(policy.round_interval);
     }
 
     fn finish_batch(&self, member: &Member) {

@@ -4,6 +4,8 @@
 //! authorized it and taken its credits before. The reply is split again, and a rejection of the merged
 //! request holds for every member, so a client cannot tell whether its mutation was merged.
 
+use std::time::Duration;
+
 use jovial_link::MAX_SMALL_MESSAGE_BYTES;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_proto::{CollectionTimes, Rejection};
@@ -14,7 +16,7 @@ use super::DataPlane;
 use super::leader::Responder;
 use super::outbox::Outgoing;
 use super::requests::get_partition;
-use crate::gateway::{MAX_DEFERRAL, measure_encoded_bytes};
+use crate::gateway::measure_encoded_bytes;
 use crate::partition::{Applied, Command, HoldSetId, Partition};
 use crate::{Caller, ConnectionId, Monotonic, Now};
 
@@ -131,6 +133,11 @@ impl DataPlane {
         self.deferral.is_forced = is_forced;
     }
 
+    /// Sets the interval between the driver's rounds, from which the wait of a deferred request follows.
+    pub fn set_round_interval(&mut self, round_interval: Duration) {
+        self.deferral.round_interval = round_interval;
+    }
+
     pub(super) fn send_held_requests(&mut self, now: Now, leader: NodeId) {
         for (caller, request) in self.merged.merge_requests(self.deferral.take_held(leader)) {
             self.deferral.deferred_callers.insert(caller);
@@ -219,9 +226,10 @@ impl DataPlane {
         // Between zones a writer's next append already waits for round trips behind its advance.
         let is_deferred =
             self.deferral.deferred_callers.remove(&caller) && !self.link.timeline().is_distant();
+        let deadline = now + self.deferral.get_delay();
         let proposals = &mut self.get_leader(partition)?.proposals;
         if is_deferred && !is_awaited {
-            proposals.submit_deferred(now + MAX_DEFERRAL, command, responder);
+            proposals.submit_deferred(deadline, command, responder);
         } else {
             proposals.submit_command(command, responder);
         }

@@ -4,6 +4,8 @@
 //! until the partition's next entry, unless its followers are distant. Those that a gateway has held together are merged by partition.
 //! Only a gateway with many active clients defers anything. A client that it has only just answered
 //! may be waiting for each answer in turn, and is never deferred.
+//!
+//! Each wait follows the interval between its node's rounds, so a node with CPU time to spare adds none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +17,9 @@ use rustc_hash::FxHashSet;
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// The longest wait at the gateway, and again at the leader.
-pub const MAX_DEFERRAL: Duration = Duration::from_millis(25);
+const MAX_DEFERRAL: Duration = Duration::from_millis(25);
+/// Below that limit, a wait lasts for this many rounds.
+const ROUNDS_PER_DEFERRAL: u32 = 6;
 /// A gateway is busy if it has answered this many clients within twice `MAX_DEFERRAL`.
 const BUSY_CLIENT_COUNT: usize = 8;
 
@@ -29,9 +33,19 @@ pub struct Deferral {
     pub deferred_callers: FxHashSet<Caller>,
     /// Whether it defers the mutations of every client, even while it has few.
     pub is_forced: bool,
+    /// That of the node's batch policy.
+    pub round_interval: Duration,
 }
 
 impl Deferral {
+    /// Returns the longest wait of a deferred request on this node.
+    pub fn get_delay(&self) -> Duration {
+        match self.is_forced {
+            true => MAX_DEFERRAL,
+            false => (self.round_interval * ROUNDS_PER_DEFERRAL).min(MAX_DEFERRAL),
+        }
+    }
+
     pub fn record_reply(&mut self, now: Monotonic, caller: Caller) {
         self.deferred_callers.remove(&caller);
         if caller.gateway.is_none() && caller.connection != ConnectionId::INTERNAL {
@@ -60,11 +74,8 @@ impl Deferral {
         caller: Caller,
         request: DataRequest,
     ) {
-        self.held
-            .entry(leader)
-            .or_insert((now + MAX_DEFERRAL, Vec::new()))
-            .1
-            .push((caller, request));
+        let deadline = now + self.get_delay();
+        self.held.entry(leader).or_insert((deadline, Vec::new())).1.push((caller, request));
     }
 
     pub fn take_held(&mut self, leader: NodeId) -> Vec<(Caller, DataRequest)> {
@@ -84,6 +95,18 @@ mod tests {
     use jovial_types::{GroupId, LeaseId, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn hold_request_for_a_time_that_follows_the_round_interval() {
+        for (round_millis, expected_millis) in [(0, 0), (1, 6), (4, 24), (50, 25)] {
+            let round_interval = Duration::from_millis(round_millis);
+            let mut deferral = Deferral { round_interval, ..Deferral::default() };
+            let (caller, leader) = (Caller::new(ConnectionId(1), 1), NodeId(2));
+            deferral.hold_request(Monotonic::ZERO, leader, caller, DataRequest::GetTimestamp);
+            let expected = (Monotonic::from_millis(expected_millis), leader);
+            assert_eq!(deferral.get_deadline(), Some(expected));
+        }
+    }
 
     #[test]
     fn defer_only_on_busy_gateway_and_never_a_caller_that_was_just_answered() {

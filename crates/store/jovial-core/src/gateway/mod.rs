@@ -45,7 +45,7 @@ pub(crate) use self::collection_memory::CollectionMemory;
 pub use self::collection_memory::estimate_state_bytes;
 pub use self::control_requests::ControlForward;
 pub(crate) use self::control_requests::ControlRequests;
-pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
+pub(crate) use self::deferral::Deferral;
 pub use self::grants::Grant;
 pub(crate) use self::leader_admission::LeaderAdmission;
 use self::masking::CollectionMask;
