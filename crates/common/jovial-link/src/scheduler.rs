@@ -71,7 +71,8 @@ impl<K: Copy + Ord> LinkScheduler<K> {
             _ if self.batched.contains(&key) || self.gathered.contains(&key) => return,
             WriteClass::Gathered => {
                 if self.gathered.is_empty() {
-                    self.gathered_until = now + (self.batch_interval * BATCHES_PER_GATHER).min(MAX_WRITE_DELAY);
+                    self.gathered_until =
+                        now + (self.batch_interval * BATCHES_PER_GATHER).min(MAX_WRITE_DELAY);
                 }
                 self.gathered.insert(key);
             }

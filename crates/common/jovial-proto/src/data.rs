@@ -57,6 +57,22 @@ pub enum DataRequest {
     AwaitReader { partition: GroupId, source: CollectionId, above: Timestamp, max_wait: Duration },
     /// Returns `Outcomes`. Only a gateway sends it, for deferrable `Mutate` requests of its clients.
     MutateEach { partition: GroupId, mutations: Vec<(Attempt, Mutation)> },
+    /// Returns `Outcomes`, each that of a `Mutate` with `attempt` on its partition. The mutations are
+    /// downgrades, in increasing order of partition. Needs cluster version 7.
+    DowngradeEach { attempt: Attempt, mutations: Vec<(GroupId, Mutation)> },
+}
+
+/// The most mutations of one [`DataRequest::DowngradeEach`].
+pub const MAX_DOWNGRADE_PARTITIONS: usize = 1024;
+
+impl DataRequest {
+    /// Returns whether it is a client's request that only moves frontiers. See [`Mutation::is_deferrable`].
+    pub fn is_deferrable(&self) -> bool {
+        match self {
+            Self::Mutate { mutation, .. } => mutation.is_deferrable(),
+            request => matches!(request, Self::DowngradeEach { .. }),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -244,15 +260,21 @@ impl Mutation {
     /// Returns whether the mutation only moves a frontier, so that it may wait to join a batch.
     pub fn is_deferrable(&self) -> bool {
         match self {
-            Self::DowngradeHolds { .. }
-            | Self::DowngradeHoldsUnlogged { .. }
-            | Self::DeclareLags { .. }
-            | Self::AdvanceHolds { .. }
-            | Self::AdvanceSources(_)
-            | Self::ReleaseHolds { .. } => true,
+            Self::AdvanceSources(_) | Self::ReleaseHolds { .. } => true,
             Self::Append(append) => append.updates.is_empty() && append.staged_updates.is_empty(),
-            _ => false,
+            mutation => mutation.is_downgrade(),
         }
+    }
+
+    /// Returns whether it only raises holds that its lease has, and so needs no access to a collection.
+    pub fn is_downgrade(&self) -> bool {
+        matches!(
+            self,
+            Self::DowngradeHolds { .. }
+                | Self::DowngradeHoldsUnlogged { .. }
+                | Self::DeclareLags { .. }
+                | Self::AdvanceHolds { .. }
+        )
     }
 }
 

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use jovial_proto::CollectionTimes;
 use jovial_proto::data::{LagDeclaration, Mutation, Outcome};
 use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
@@ -280,23 +279,19 @@ impl HoldSet {
         is_logged: bool,
         deadline: Instant,
     ) -> Answers {
-        let (mut answers, mut sends) = (Answers::default(), Vec::new());
+        let (mut answers, mut downgrades) = (Answers::default(), Vec::new());
         for (&partition, batch) in batches {
             answers.accepted.insert(partition, is_logged || batch.encoding != Encoding::Explicit);
-            let send = |mutation| async move {
-                let result = match self.lease.mutate_partition(partition, mutation, deadline).await
-                {
-                    Ok(Outcome::Undeclared) if matches!(batch.encoding, Encoding::Advance(_)) => {
-                        Ok(None)
-                    }
-                    Ok(outcome) => extract_response!(outcome, Outcome::Missing(it) => Some(it)),
-                    Err(failure) => Err(failure.into()),
-                };
-                (partition, result)
-            };
-            sends.extend(batch.build_mutations(self.id, frontier, is_logged).into_iter().map(send));
+            let mutations = batch.build_mutations(self.id, frontier, is_logged);
+            downgrades.extend(mutations.into_iter().map(|mutation| (partition, mutation)));
         }
-        for (partition, result) in join_all(sends).await {
+        for (partition, result) in self.lease.send_downgrades(downgrades, deadline).await {
+            let is_advance = || matches!(batches[&partition].encoding, Encoding::Advance(_));
+            let result = match result {
+                Ok(Outcome::Undeclared) if is_advance() => Ok(None),
+                Ok(outcome) => extract_response!(outcome, Outcome::Missing(it) => Some(it)),
+                Err(failure) => Err(failure.into()),
+            };
             match result {
                 Ok(Some(missing)) => {
                     answers.missing.extend(missing);

@@ -211,9 +211,7 @@ impl Sends<'_> {
             {
                 Expectation::Prompt
             }
-            Request::Data(DataRequest::Mutate { mutation, .. }) if mutation.is_deferrable() => {
-                Expectation::Deferrable
-            }
+            Request::Data(request) if request.is_deferrable() => Expectation::Deferrable,
             _ if self.call.max_wait.is_zero() => Expectation::Prompt,
             _ => Expectation::LongPoll,
         }

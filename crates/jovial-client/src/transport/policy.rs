@@ -35,6 +35,7 @@ impl Affinity {
                 mutation: Mutation::AdvanceSources(_) | Mutation::AdvanceHolds { .. },
                 ..
             } if request_bytes < MIN_BULK_BYTES => Self::FirstGateway,
+            DataRequest::DowngradeEach { .. } => Self::FirstGateway,
             DataRequest::Commit { .. } | DataRequest::Mutate { .. }
                 if request_bytes < MIN_BULK_BYTES =>
             {
@@ -142,7 +143,11 @@ impl Destination {
             Request::Data(DataRequest::Commit { parts, .. }) => {
                 parts.iter().map(|part| part.partition).collect()
             }
-            Request::Data(DataRequest::GetTimestamp | DataRequest::ResolveNames(_)) => Vec::new(),
+            Request::Data(
+                DataRequest::GetTimestamp
+                | DataRequest::ResolveNames(_)
+                | DataRequest::DowngradeEach { .. },
+            ) => Vec::new(),
             _ => vec![group],
         };
         groups.sort_unstable();

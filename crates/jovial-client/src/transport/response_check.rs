@@ -45,6 +45,9 @@ fn is_data_consistent(request: &DataRequest, response: &DataResponse) -> bool {
             DataRequest::Mutate { mutation: Mutation::OpenWriters(sources), .. },
             DataResponse::Outcome(Outcome::Writers(writers)),
         ) => writers.len() == sources.len(),
+        (DataRequest::DowngradeEach { mutations, .. }, DataResponse::Outcomes(outcomes)) => {
+            outcomes.len() == mutations.len()
+        }
         _ => true,
     }
 }

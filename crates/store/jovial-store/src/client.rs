@@ -280,7 +280,7 @@ impl ClientConnection {
         hops::trace_commit(hops::DECODED, &request);
         responder.commit_attempt = hops::get_commit_attempt(&request);
         responder.set_collection(collection, &request);
-        if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
+        if request.is_deferrable() {
             responder.set_deferrable();
         }
         let deadline = responder.decoded_at + Duration::from_millis(timeout_ms.into());

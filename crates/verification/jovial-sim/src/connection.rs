@@ -214,7 +214,10 @@ fn has_effect(request: &Request) -> bool {
     match request {
         Request::Data(request) => matches!(
             request,
-            DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::Reserve { .. }
+            DataRequest::Commit { .. }
+                | DataRequest::Mutate { .. }
+                | DataRequest::DowngradeEach { .. }
+                | DataRequest::Reserve { .. }
         ),
         Request::Control(ControlRequest::Catalog(request)) => {
             matches!(request, CatalogRequest::Mutate { .. })
@@ -291,7 +294,10 @@ impl Environment {
         connection.repeated_requests.extend(is_repeated.then_some(request.frame.id));
         let (process, delay) = (connection.process, connection.request_arrival - self.now);
         if self.network.intercepted_client == Some(connection.route.client)
-            && matches!(request.frame.request, Request::Data(DataRequest::Mutate { .. }))
+            && matches!(
+                request.frame.request,
+                Request::Data(DataRequest::Mutate { .. } | DataRequest::DowngradeEach { .. })
+            )
         {
             return self.network.intercepted_requests.push(Event::Request { process, request });
         }

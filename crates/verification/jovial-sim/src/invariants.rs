@@ -123,7 +123,9 @@ impl Invariants {
             {
                 self.freshest_reads.extend(query.targets.iter().map(|it| it.collection));
             }
-            DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
+            DataRequest::Commit { attempt, .. }
+            | DataRequest::Mutate { attempt, .. }
+            | DataRequest::DowngradeEach { attempt, .. }
                 if self.ended_leases.contains(&attempt.lease_token.lease) =>
             {
                 self.record_coverage("mutations that reached a node after their lease's end")

@@ -618,10 +618,17 @@ impl Node {
                 self.push_input(environment, plane, Input::Peer { from: to, message })
             }
             Output::Send { to, plane, message } => {
-                if matches!(&message, PeerMessage::Data(DataMessage::Forward(forward))
-                    if matches!(forward.request, DataRequest::MutateEach { .. }))
-                {
-                    environment.invariants.record_coverage("merged requests");
+                if let PeerMessage::Data(DataMessage::Forward(forward)) = &message {
+                    let invariants = &mut environment.invariants;
+                    match forward.request {
+                        DataRequest::MutateEach { .. } => {
+                            invariants.record_coverage("merged requests")
+                        }
+                        DataRequest::DowngradeEach { .. } => {
+                            invariants.record_coverage("split downgrades")
+                        }
+                        _ => {}
+                    }
                 }
                 environment.send_peer_message((self.id, source), (to, plane), message)
             }

@@ -146,11 +146,20 @@ impl Environment {
     pub fn observe_request(&mut self, node: NodeId, request: &Request) {
         let Request::Data(request) = request else { return };
         self.invariants.record_request(request);
-        if let DataRequest::Mutate {
-            mutation: Mutation::DowngradeHolds { .. } | Mutation::DowngradeHoldsUnlogged { .. },
-            ..
-        } = request
-        {
+        let is_explicit = |mutation: &Mutation| {
+            matches!(
+                mutation,
+                Mutation::DowngradeHolds { .. } | Mutation::DowngradeHoldsUnlogged { .. }
+            )
+        };
+        let has_downgrade = match request {
+            DataRequest::Mutate { mutation, .. } => is_explicit(mutation),
+            DataRequest::DowngradeEach { mutations, .. } => {
+                mutations.iter().any(|it| is_explicit(&it.1))
+            }
+            _ => false,
+        };
+        if has_downgrade {
             self.fire_trigger(Trigger::Downgrade, node);
         }
     }

@@ -83,6 +83,7 @@ fn keep_promises_under_overlapping_faults() {
         "fenced streams",
         "membership changes",
         "merged requests",
+        "split downgrades",
         "moves",
         "mutations that reached a node after their lease's end",
         "overtaken requests",

@@ -17,7 +17,7 @@ use super::leader::Responder;
 use super::outbox::Outgoing;
 use super::requests::get_partition;
 use crate::gateway::measure_encoded_bytes;
-use crate::partition::{Applied, Command, HoldSetId, Partition};
+use crate::partition::{Applied, AttemptResult, Command, HoldSetId, Partition};
 use crate::{Caller, ConnectionId, Monotonic, Now};
 
 /// With its headers, a merged request is still a short message.
@@ -55,6 +55,21 @@ impl MemberResponder {
     }
 }
 
+/// Returns the result of each of the `member_count` mutations of a request that had `result`.
+pub(super) fn split_result(
+    result: Result<DataResponse, Rejection>,
+    member_count: usize,
+) -> Vec<AttemptResult> {
+    match result {
+        Ok(DataResponse::Outcomes(results)) if results.len() == member_count => results,
+        // These would speak of an attempt, which only its own result may do.
+        Ok(_) | Err(Rejection::Refused(_) | Rejection::Forgotten) => {
+            vec![Err(Rejection::Unknown); member_count]
+        }
+        Err(rejection) => vec![Err(rejection); member_count],
+    }
+}
+
 /// The merged requests that have no reply yet. Their callers have `ConnectionId::INTERNAL`.
 #[derive(Debug, Default)]
 pub struct MergedRequests {
@@ -64,7 +79,7 @@ pub struct MergedRequests {
 }
 
 impl MergedRequests {
-    /// Returns requests that replace `held`, which are `Mutate` requests. Those of a partition keep their order.
+    /// Returns requests that replace `held`. Those of a partition keep their order.
     fn merge_requests(
         &mut self,
         mut held: Vec<(Caller, DataRequest)>,
@@ -72,10 +87,20 @@ impl MergedRequests {
         held.sort_by_key(|(_, request)| get_partition(request));
         let (mut held, mut merged) = (held.into_iter().peekable(), Vec::new());
         while let Some(first) = held.next() {
-            let (partition, mut byte_count) =
-                (get_partition(&first.1), measure_encoded_bytes(&first.1));
+            let get_merged_partition = |request: &DataRequest| match request {
+                DataRequest::Mutate { partition, .. } => Some(*partition),
+                _ => None,
+            };
+            let partition = get_merged_partition(&first.1);
+            let is_mergeable =
+                |request: &_| partition.is_some() && get_merged_partition(request) == partition;
+            if !held.peek().is_some_and(|(_, request)| is_mergeable(request)) {
+                merged.push(first);
+                continue;
+            }
+            let mut byte_count = measure_encoded_bytes(&first.1);
             let mut fits = |(_, request): &(Caller, DataRequest)| {
-                get_partition(request) == partition && {
+                is_mergeable(request) && {
                     byte_count += measure_encoded_bytes(request);
                     byte_count <= MAX_MERGED_BYTES
                 }
@@ -114,15 +139,8 @@ impl MergedRequests {
         result: Result<DataResponse, Rejection>,
     ) -> impl Iterator<Item = Outgoing> + use<> {
         let callers = self.members.remove(&caller.request_id).unwrap_or_default();
-        let results = match result {
-            Ok(DataResponse::Outcomes(results)) if results.len() == callers.len() => results,
-            // These would speak of an attempt, which only its own result may do.
-            Ok(_) | Err(Rejection::Refused(_) | Rejection::Forgotten) => {
-                vec![Err(Rejection::Unknown); callers.len()]
-            }
-            Err(rejection) => vec![Err(rejection); callers.len()],
-        };
-        let results = results.into_iter().map(|result| result.map(DataResponse::Outcome));
+        let results = split_result(result, callers.len()).into_iter();
+        let results = results.map(|result| result.map(DataResponse::Outcome));
         callers.into_iter().zip(results).map(|(caller, result)| Outgoing::Reply(caller, result))
     }
 }

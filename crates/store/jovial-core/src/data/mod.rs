@@ -27,6 +27,7 @@ mod peers;
 mod reads;
 mod requests;
 mod router;
+mod splitting;
 mod validation;
 mod watches;
 
@@ -49,6 +50,7 @@ pub use self::message::{DataMessage, Forward, PartitionRequest, PartitionRespons
 use self::outbox::{Outbox, Outgoing};
 use self::reads::ReadRouting;
 use self::router::Router;
+use self::splitting::SplitRequests;
 pub use self::validation::validate_request;
 use self::watches::Watches;
 use crate::control::{
@@ -106,6 +108,7 @@ pub struct DataPlane {
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     deferral: Deferral,
     merged: MergedRequests,
+    splits: SplitRequests,
     job_runner: Option<JobRunner>,
     erased_version: u64,
     is_stopping: bool,
@@ -161,6 +164,7 @@ impl DataPlane {
             admission: LeaderAdmission::new(config.node, AdmissionLimits::default()),
             deferral: Deferral::default(),
             merged: MergedRequests::default(),
+            splits: SplitRequests::default(),
             job_runner: None,
             tenant_bytes: BTreeMap::new(),
             erased_version: 0,
@@ -482,7 +486,10 @@ impl Plane for DataPlane {
             }
             Input::DataRequest { caller, request, timeout } => {
                 let deadline = now.monotonic.saturating_add(timeout);
-                if let Err(rejection) = self.submit_request(now, (caller, deadline), request) {
+                if let DataRequest::DowngradeEach { attempt, mutations } = request {
+                    self.split_by_leader(now, (caller, deadline), attempt, mutations);
+                } else if let Err(rejection) = self.submit_request(now, (caller, deadline), request)
+                {
                     self.outbox.reject(caller, rejection);
                 }
             }

@@ -8,6 +8,7 @@ use jovial_types::{GroupId, NodeId};
 
 use super::leader::Responder;
 use super::outbox::Outgoing;
+use super::splitting::SplitRequests;
 use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
 use crate::partition::{Command, Decision};
 use crate::transaction::CoordinatorAction;
@@ -251,6 +252,13 @@ impl DataPlane {
                 Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
                     let result = result.and_then(|response| self.admit_reply(gateway, response));
                     (gateway, DataMessage::Reply { request_id, result })
+                }
+                Outgoing::Reply(caller, result) if SplitRequests::is_part(caller) => {
+                    if let Some(reply) = self.splits.join_reply(caller, result) {
+                        self.outbox.send(reply);
+                        has_local_work = true;
+                    }
+                    continue;
                 }
                 Outgoing::Reply(
                     caller @ Caller { connection: ConnectionId::INTERNAL, .. },

@@ -28,6 +28,7 @@ pub(super) fn get_partition(request: &DataRequest) -> Option<GroupId> {
     match request {
         DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => None,
         DataRequest::Commit { parts, .. } => Some(parts[0].partition),
+        DataRequest::DowngradeEach { mutations, .. } => Some(mutations.first()?.0),
         DataRequest::Read(read) => Some(read.partition),
         DataRequest::Mutate { partition, .. }
         | DataRequest::MutateEach { partition, .. }
@@ -43,6 +44,7 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
         DataRequest::Commit { .. }
         | DataRequest::Mutate { .. }
         | DataRequest::MutateEach { .. }
+        | DataRequest::DowngradeEach { .. }
         | DataRequest::GetTimestamp => true,
         DataRequest::Read(read) => read.needs_floor(),
         DataRequest::Describe { .. }
@@ -401,6 +403,9 @@ impl DataPlane {
             }
             DataRequest::MutateEach { partition, mutations } => {
                 self.submit_mutations(now.monotonic, (caller, partition), mutations)?
+            }
+            DataRequest::DowngradeEach { attempt, mutations } => {
+                self.split_by_partition(now.monotonic, caller, attempt, mutations)
             }
             DataRequest::Read(read) => self.add_read(now, caller, read, floor),
             DataRequest::AwaitReader { partition, source, above, max_wait } => {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use jovial_proto::data::{
-    Append, DataRequest, LagDeclaration, MAX_BATCH_TIMESTAMPS, MAX_BATCH_WRITES, Mutation,
-    TransactionPart,
+    Append, DataRequest, LagDeclaration, MAX_BATCH_TIMESTAMPS, MAX_BATCH_WRITES,
+    MAX_DOWNGRADE_PARTITIONS, Mutation, TransactionPart,
 };
 use jovial_proto::read::{Query, ReadRequest, ReadTime};
 use jovial_types::limits::{
@@ -31,6 +31,7 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
                 false => Err(Error::invalid("only a deferrable mutation can be merged")),
             })
         }
+        DataRequest::DowngradeEach { mutations, .. } => validate_downgrades(mutations),
         DataRequest::ResolveNames(names) => {
             check_limit("name_count", names.len(), MAX_TRANSACTION_COLLECTIONS)
         }
@@ -44,6 +45,17 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
         }
         DataRequest::GetTimestamp | DataRequest::AwaitReader { .. } => Ok(()),
     }
+}
+
+fn validate_downgrades(mutations: &[(GroupId, Mutation)]) -> Result<()> {
+    check_limit("partition_count", mutations.len(), MAX_DOWNGRADE_PARTITIONS)?;
+    if mutations.is_empty() || !mutations.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(Error::invalid("downgrades need at least one partition, in increasing order"));
+    }
+    mutations.iter().try_for_each(|(partition, mutation)| match mutation.is_downgrade() {
+        true => validate_mutation(mutation),
+        false => Err(Error::invalid(format!("a mutation is no downgrade: partition={partition}"))),
+    })
 }
 
 /// Checks a participant's share of a transaction, as another node sent it.

@@ -98,9 +98,9 @@ pub struct AccessSet<'a>(pub &'a DataRequest);
 impl<'a> AccessSet<'a> {
     pub fn get_lease_token(&self) -> Option<&LeaseToken> {
         match self.0 {
-            DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
-                Some(&attempt.lease_token)
-            }
+            DataRequest::Commit { attempt, .. }
+            | DataRequest::Mutate { attempt, .. }
+            | DataRequest::DowngradeEach { attempt, .. } => Some(&attempt.lease_token),
             DataRequest::Reserve { lease_token, .. } => Some(lease_token),
             DataRequest::GetTimestamp
             | DataRequest::ResolveNames(_)
@@ -120,6 +120,8 @@ impl<'a> AccessSet<'a> {
             DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Ok(()),
             // It has no rows, and its gateway has authorized each mutation.
             DataRequest::MutateEach { .. } => Ok(()),
+            // `validate_request` refuses it if it has anything but downgrades.
+            DataRequest::DowngradeEach { .. } => Ok(()),
             DataRequest::Commit { parts, .. } => {
                 parts.iter().try_for_each(|part| try_visit_part(part, &mut visit))
             }

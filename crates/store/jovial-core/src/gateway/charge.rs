@@ -127,6 +127,7 @@ pub fn estimate_data_memory(request: &DataRequest, request_bytes: usize) -> usiz
             LISTING_ENTRY_COUNT * RESPONSE_ENTRY_BYTES
         }
         DataRequest::ListHolds { collections, .. } => collections.len() * RESPONSE_ENTRY_BYTES,
+        DataRequest::DowngradeEach { mutations, .. } => mutations.len() * REQUEST_OVERHEAD_BYTES,
         _ => 0,
     };
     let range_count = match request {

@@ -63,8 +63,7 @@ impl Deferral {
                 && now < self.answered[0].1 + 2 * MAX_DEFERRAL
                 && self.answered.iter().all(|(connection, _)| *connection != caller.connection)
         };
-        matches!(request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable())
-            && (self.is_forced || is_busy())
+        request.is_deferrable() && (self.is_forced || is_busy())
     }
 
     pub fn hold_request(

@@ -39,6 +39,7 @@ use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attempts::AttemptResult;
 use self::attempts::AttemptTable;
 pub use self::change_log::ScopedSinces;
 pub use self::collection::{Collection, Export};

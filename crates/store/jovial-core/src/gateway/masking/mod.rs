@@ -60,7 +60,8 @@ impl<'a> CollectionMask<'a> {
             | DataRequest::Reserve { .. } => {}
             DataRequest::GetTimestamp
             | DataRequest::ResolveNames(_)
-            | DataRequest::MutateEach { .. } => {}
+            | DataRequest::MutateEach { .. }
+            | DataRequest::DowngradeEach { .. } => {}
         }
     }
 
