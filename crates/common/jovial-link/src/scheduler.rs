@@ -14,8 +14,8 @@ const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
 /// Under pressure, the replies to requests that were sent together spread over this many batches.
 const BATCHES_PER_GATHER: u32 = 4;
 
-/// How long a message may wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How long a message may wait, in increasing order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteClass {
     /// It leaves at the end of the round.
     Urgent,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use jovial_link::WriteClass;
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::read::{Query, ReadPage};
@@ -78,14 +79,15 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
-    /// Returns whether the message may wait up to 50 ms for another one to the same node.
-    pub fn is_deferrable(&self) -> bool {
-        match self.get_contents() {
+    /// Returns how long the message may wait for another one to the same node.
+    pub fn get_write_class(&self) -> WriteClass {
+        let is_deferrable = match self.get_contents() {
+            Self::Data(message) => return message.get_write_class(),
             Self::Timeline(message) => message.is_deferrable(),
-            Self::Data(message) => message.is_deferrable(),
             Self::Routing(_) => matches!(self, Self::Routing(it) if it.is_deferrable()),
             _ => false,
-        }
+        };
+        if is_deferrable { WriteClass::Deferrable } else { WriteClass::Urgent }
     }
 
     /// Checks the log entries in a message for the data plane, which then need not. It has no other effect.

@@ -100,16 +100,14 @@ impl PeerLinks {
 
     /// Queues `message` until the next [`Self::flush_link`].
     pub fn send(&mut self, peer: NodeId, plane: PlaneKind, message: PeerMessage) {
-        let (link, is_deferrable) = (self.links.entry(peer).or_default(), message.is_deferrable());
+        let (link, class) = (self.links.entry(peer).or_default(), message.get_write_class());
         let Some(LinkConnection { sender, .. }) = link.connections.last() else {
             link.waiting.push((plane, message));
             return self.start_dial(peer);
         };
         link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
-        let class = if is_deferrable { WriteClass::Deferrable } else { WriteClass::Urgent };
         match self.unscheduled.iter_mut().find(|(other, _)| *other == peer) {
-            Some((_, previous)) if !is_deferrable => *previous = class,
-            Some(_) => {}
+            Some((_, previous)) => *previous = class.min(*previous),
             None => self.unscheduled.push((peer, class)),
         }
     }

@@ -1,7 +1,8 @@
 //! Messages between data planes.
 
+use jovial_link::WriteClass;
 use jovial_proto::Rejection;
-use jovial_proto::data::{DataRequest, DataResponse};
+use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +63,7 @@ pub enum DataMessage {
 }
 
 impl DataMessage {
-    pub fn is_deferrable(&self) -> bool {
+    pub fn get_write_class(&self) -> WriteClass {
         match self {
             Self::Request {
                 request: PartitionRequest::Settle(_) | PartitionRequest::AdvanceAllSinces,
@@ -70,9 +71,19 @@ impl DataMessage {
             }
             | Self::Response { response: PartitionResponse::DecisionLogged(_), .. }
             | Self::Read { message: ReadMessage::HasListens, .. }
-            | Self::Grant(_) => true,
-            Self::Mirror(message) => message.is_deferrable(),
-            _ => false,
+            | Self::Grant(_) => WriteClass::Deferrable,
+            Self::Mirror(message) => message.get_write_class(),
+            Self::Forward(forward) if forward.is_deferred => WriteClass::Batched,
+            // These answer advances, downgrades and releases.
+            Self::Reply {
+                result:
+                    Ok(
+                        DataResponse::Outcomes(_)
+                        | DataResponse::Outcome(Outcome::Refused(_) | Outcome::Missing(_)),
+                    ),
+                ..
+            } => WriteClass::Batched,
+            _ => WriteClass::Urgent,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use jovial_link::WriteClass;
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +24,15 @@ pub enum MirrorMessage {
 }
 
 impl MirrorMessage {
-    pub fn is_deferrable(&self) -> bool {
+    /// A busy node announces a commit in nearly every round, to every mirror of its column. That would be
+    /// most of its packets, although a mirror under the same pressure sends frames only once in a batch.
+    pub fn get_write_class(&self) -> WriteClass {
         match self {
-            Self::Subscribe { is_renewal, .. } => *is_renewal,
-            Self::Updates(batch) => !batch.updates.iter().any(|update| update.is_urgent()),
+            Self::Subscribe { is_renewal: false, .. } => WriteClass::Urgent,
+            Self::Updates(batch) if batch.updates.iter().any(|it| it.is_urgent()) => {
+                WriteClass::Batched
+            }
+            _ => WriteClass::Deferrable,
         }
     }
 }
