@@ -12,7 +12,7 @@ pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(50);
 /// A deferred write may be this early, in order to share a wake-up.
 const DEFERRAL_SLACK: Duration = Duration::from_millis(12);
 /// Under pressure, the replies to requests that were sent together spread over this many batches.
-const BATCHES_PER_GATHER: u32 = 4;
+const BATCHES_PER_GATHER: u32 = 6;
 
 /// How long a message may wait, in increasing order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +22,7 @@ pub enum WriteClass {
     /// It leaves with all others of its class, at most once in an interval.
     Batched,
     /// More messages will follow it soon. It leaves with another write, or with all others of its class
-    /// within four intervals.
+    /// within six intervals.
     Gathered,
     /// It waits up to [`MAX_WRITE_DELAY`] for another write.
     Deferrable,
@@ -159,7 +159,7 @@ mod tests {
     #[test]
     fn write_gathered_messages_together_or_with_an_earlier_write() {
         let (mut scheduler, at) = (LinkScheduler::default(), Duration::from_millis);
-        scheduler.release_batch(at(0), at(3));
+        scheduler.release_batch(at(0), at(2));
         scheduler.schedule_write(at(0), 'a', WriteClass::Deferrable);
         for (time, key) in [(0, 'a'), (4, 'b'), (4, 'c'), (8, 'a')] {
             scheduler.schedule_write(at(time), key, WriteClass::Gathered);
@@ -171,7 +171,7 @@ mod tests {
         assert_eq!((written.as_str(), scheduler.get_deadline()), ("ab", None));
         scheduler.release_batch(at(20), at(8));
         scheduler.schedule_write(at(20), 'a', WriteClass::Gathered);
-        assert_eq!(scheduler.get_deadline(), Some(at(52)));
+        assert_eq!(scheduler.get_deadline(), Some(at(68)));
     }
 
     #[test]

@@ -100,6 +100,8 @@ pub(super) struct GatewaySelector {
     recovered_at: Option<Instant>,
     had_response: bool,
     members: Vec<NodeId>,
+    /// The result of `Topology::estimate_columns`, with the version of that topology.
+    columns: Option<(u64, Vec<Option<usize>>)>,
     member_pacer: DialPacer,
     exploration_pacer: DialPacer,
     next_refresh_at: Instant,
@@ -116,6 +118,7 @@ impl GatewaySelector {
             recovered_at: None,
             had_response: true,
             members: Vec::new(),
+            columns: None,
             member_pacer: DialPacer::default(),
             exploration_pacer: DialPacer::default(),
             next_refresh_at: Instant::now() + add_jitter(MAX_HINT_AGE),
@@ -205,9 +208,15 @@ impl GatewaySelector {
         [dial_at, close_at, recheck_at, Some(self.next_refresh_at)].into_iter().flatten().min()
     }
 
-    fn list_candidates<'a>(&self, topology: &'a Topology, peers: &[Peer]) -> Vec<Candidate<'a>> {
+    fn list_candidates<'a>(
+        &mut self,
+        topology: &'a Topology,
+        peers: &[Peer],
+    ) -> Vec<Candidate<'a>> {
         let voters = topology.get_group(GroupId::AUTHORITY).map_or(&[][..], |it| &it.replicas);
-        let columns = &topology.estimate_columns();
+        self.columns.take_if(|(version, _)| *version != topology.version);
+        let (_, columns) =
+            &*self.columns.get_or_insert_with(|| (topology.version, topology.estimate_columns()));
         let has_grid = columns.iter().any(Option::is_some);
         let build_candidate =
             |((entry, column), Peer { node, status, .. }): ((&'a NodeEntry, &Option<_>), &Peer)| {
