@@ -318,3 +318,31 @@ fn require_every_part_to_name_the_same_participant_for_the_floor() {
     assert!(is_valid([None; 2]) && is_valid([Some(3); 2]));
     assert!(![[Some(4); 2], [Some(3), None], [Some(3), Some(2)]].into_iter().any(is_valid));
 }
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::LeaseToken;
+    use jovial_proto::data::Attempt;
+    use jovial_types::{LeaseId, Timestamp};
+
+    use super::*;
+
+    /// Any other mutation in it would bypass the authorization.
+    #[test]
+    fn accept_only_downgrades_of_distinct_partitions_in_one_request() {
+        let lease_token =
+            LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+        let attempt = Attempt { lease_token, sequence: 1, watermark: 0 };
+        let is_valid = |partitions: &[u32], mutation: &Mutation| {
+            let mutations = partitions.iter().map(|it| (GroupId(*it), mutation.clone())).collect();
+            validate_request(&DataRequest::DowngradeEach { attempt, mutations }).is_ok()
+        };
+        let downgrade = Mutation::DowngradeHolds { hold: 1, sinces: Default::default() };
+        assert!(is_valid(&[2, 3], &downgrade));
+        for partitions in [&[][..], &[2, 2], &[3, 2], &Vec::from_iter(2..2000)] {
+            assert!(!is_valid(partitions, &downgrade), "partitions={partitions:?}");
+        }
+        assert!(!is_valid(&[2, 3], &Mutation::Append(Append::default())));
+        assert!(!is_valid(&[2, 3], &Mutation::AdvanceSources(Vec::new())));
+    }
+}

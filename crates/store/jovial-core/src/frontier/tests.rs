@@ -207,3 +207,13 @@ fn leave_a_removed_replica_at_once_for_one_that_has_caught_up() {
     assert!(fixture.exchange_updates(&PARTITIONS).is_empty());
     assert_eq!(fixture.follow_partitions(300), [(SERVER, 0)]);
 }
+
+#[test]
+fn write_a_commit_with_the_next_batch_and_other_updates_with_any_message() {
+    let get_write_class = |committed_tables| {
+        let updates = vec![FrontierUpdate { committed_tables, ..FrontierUpdate::default() }.into()];
+        MirrorMessage::Updates(UpdateBatch { stream: 1, sequence: 1, updates }).get_write_class()
+    };
+    assert_eq!(get_write_class(vec![CollectionId(1)]), jovial_link::WriteClass::Batched);
+    assert_eq!(get_write_class(Vec::new()), jovial_link::WriteClass::Deferrable);
+}
