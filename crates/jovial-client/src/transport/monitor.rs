@@ -176,20 +176,24 @@ impl Monitor {
         self.overdue_at.take().is_some()
     }
 
-    /// Returns whether the ping was a measurement or was requested, and not due to silence.
+    /// Returns whether the ping counts as the periodic or a requested one. One that was due to silence
+    /// replaces the periodic one from the middle of its interval on.
     pub fn record_pong(&mut self, now: Instant, round_trips: &mut RoundTrips) -> bool {
         let Some(sent_at) = self.ping_sent_at.take() else { return false };
         round_trips.record_sample(now, now - sent_at);
-        if now < self.next_ping_at {
+        if now + self.get_ping_interval() / 2 < self.next_ping_at {
             return false;
         }
         self.pong_count = self.pong_count.saturating_add(1);
-        let interval = match self.pong_count.checked_sub(INITIAL_PING_COUNT) {
-            None => Duration::ZERO,
-            Some(exponent) => MIN_PING_INTERVAL * (1 << exponent.min(8)),
-        };
-        self.next_ping_at = now + interval.min(MAX_PING_INTERVAL);
+        self.next_ping_at = now + self.get_ping_interval();
         true
+    }
+
+    fn get_ping_interval(&self) -> Duration {
+        match self.pong_count.checked_sub(INITIAL_PING_COUNT) {
+            None => Duration::ZERO,
+            Some(exponent) => (MIN_PING_INTERVAL * (1 << exponent.min(8))).min(MAX_PING_INTERVAL),
+        }
     }
 
     pub fn request_ping(&mut self, now: Instant) {
@@ -291,6 +295,28 @@ mod tests {
     #[test]
     fn never_suspect_node_that_answers_pings() {
         assert_eq!(run_connection(|index| Some(1 + u64::from(index % 40))), []);
+    }
+
+    #[test]
+    fn send_no_periodic_ping_soon_after_one_for_silence() {
+        let (mut now, mut round_trips) = (Instant::now(), RoundTrips::default());
+        let mut monitor = Monitor::new(now);
+        // Returns how long the monitor has waited before the ping.
+        let mut answer_next_ping = |now: &mut Instant, expectation| {
+            let started_at = *now;
+            monitor.record_request(*now, 0, true);
+            while let Action::WaitUntil(deadline) = monitor.poll(*now, expectation, 0, &round_trips)
+            {
+                *now = deadline;
+            }
+            monitor.record_input(*now);
+            monitor.record_pong(*now, &mut round_trips);
+            *now - started_at
+        };
+        while answer_next_ping(&mut now, Expectation::Nothing) < MAX_PING_INTERVAL {}
+        now += MAX_PING_INTERVAL / 2;
+        assert_eq!(answer_next_ping(&mut now, Expectation::Prompt), MIN_PING_DELAY);
+        assert_eq!(answer_next_ping(&mut now, Expectation::Nothing), MAX_PING_INTERVAL);
     }
 
     #[test]
