@@ -1,0 +1,54 @@
+# Background traffic
+
+## Problem
+
+On 48 machines of 2 cores, work that no commit waits for was most of a node's requests. And where CPU time was not scarce, the waits that batch this work
+had doubled the median append of `brief.toml`, from 6 to 13 ms.
+
+## What a node of 48 did
+
+`growth.toml` in its steady phase, at `eea7ce72`. Requests are from the counters of one client machine (`experiments/background-traffic/count.patch`), scaled to a node.
+Packets are from `ss` on one typical node, and CPU time from the profiles of 12. These are three different runs. The machine was busy for 1,330 millicores and its data thread for 520.
+
+| From clients, per second | Requests | Socket writes |
+|---|---|---|
+| Advances of holds | 1,460 | 10 |
+| Advances of sources | 1,300 | 45 |
+| Pings | 470 | 470 |
+| Renewals, topologies and timestamps | 130 | 120 |
+| Commits, reads and appends with rows | 1,060 | 1,030 |
+
+| Connections | Count | Data packets out; in | Bare acknowledgements | MB out |
+|---|---|---|---|---|
+| Nodes of its cell and column | 17 | 2,380; 3,370 | 410 | 8.7 |
+| Subscribers | 12 | 1,090; 90 | 520 | 2.0 |
+| Sessions | 16 | 640; 790 | 360 | 1.3 |
+| Workers, renewals and standbys | 266 | 850; 560 | 860 | 0.5 |
+
+A packet costs such a machine about 50 µs, so the 12,000 take about half of it. On the data thread, mirrors and frames took 88 millicores. A request took about 35 µs
+for its decoding, authorization, credits, forwarding, admission and reply, whatever it carried, and applying an advance about 1 µs on each replica.
+
+## Changes
+
+| Change | Why | Gain | Cost |
+|---|---|---|---|
+| **One request has all downgrades of a hold set.** The gateway splits it by leader, and each leader by partition | The request was the cost, not the command | 1,460 requests of clients become 10, and their forwards about 400, by calculation | A mutation that fails is sent again only once all leaders have answered |
+| **Frontier updates and advances wait for a batch on links between nodes,** unless an urgent message leaves first | A node announced a commit to its whole column in nearly every round, and frames leave only in every second or third | Not measured by itself | Under full pressure, up to two rounds until a commit is visible, on a link that has nothing else to send |
+| **Every wait of an advance follows the interval between rounds,** and is 0 without pressure | It saves only CPU time and packets | Not measured on an idle machine | |
+| The replies to a writer's advances gather for 48 ms under full pressure, not 32 | One packet of advances got about seven of replies, each with its acknowledgement | A third of those, by calculation | 8 ms for an advance |
+| A ping for silence replaces the periodic one | | About 40 pings a second, by calculation | |
+| A client computes the columns once for each topology | It did so after each periodic ping | 37 of a client machine's 3,000 millicores, in the profile | |
+
+All mutations of the shared request have one attempt, since each partition records outcomes by itself. A mutation that is sent again alone keeps that attempt. With a new one,
+a late copy of the shared request could raise a hold that was released and acquired again meanwhile.
+
+## Not built
+
+| Option | Why |
+|---|---|
+| An owner's frontier in its lease renewal | An exception must reach its partition before the frontier does. With 5 workers leaving each second, about a third of the partitions have one in each advance, by calculation, so most requests to leaders would remain |
+| One request for all advances of a writer | Its 28 partitions have 21 leaders, so the forwards remain, and it would save about 30 millicores. Every source would wait for the slowest leader, and so would its next append |
+| A ping delay that follows the latency of replies | It would remove most pings, and 5% to 8% of the packets. But a loaded client would find a frozen gateway later, by about 50 ms |
+| Heartbeats from the gateway instead of pings | A silence must still end with a packet every 30 ms. An append of 96 ms takes 6 packets instead of 7, because the pings had carried the acknowledgements. Without either it takes 4 |
+| Paced frames less often under pressure | They are most of the frames' bytes, but 50 ms is promised |
+| Applying a mirror's updates only just before a round of frames | The publisher alone, on one node's share of `growth.toml` with cold caches, took 30, 32 and 37 millicores against 32, 32 and 32. Its profile is flat: no function has a fifth |
