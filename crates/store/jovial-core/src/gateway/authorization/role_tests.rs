@@ -150,7 +150,7 @@ fn create_mutation_request(variant: &str, name: &str) -> DataRequest {
 fn authorize_each_data_request() {
     for (variant, _) in list_variants::<DataRequest>().into_iter().filter(|it| it.0 != "Mutate") {
         let expected = match &*variant {
-            "GetTimestamp" => [EVERYONE, EVERYONE],
+            "GetTimestamp" | "DowngradeEach" => [EVERYONE, EVERYONE],
             "Commit" | "AwaitReader" => [OWN_WRITERS, "session"],
             "Read" => [OWN_READERS, READERS],
             "Describe" | "ListHolds" | "ResolveNames" => [EVERYONE, INSPECTORS],
