@@ -28,7 +28,7 @@ struct Options {
     #[command(flatten)]
     selection: Selection,
     /// Replaces the drawn number of nodes, except where the profile needs its own.
-    /// From 12 on, they have a grid and hubs.
+    /// From 12 on, they have a grid.
     #[arg(long, value_parser = clap::value_parser!(u32).range(3..=64))]
     node_count: Option<u32>,
     /// Replaces the drawn round trip between zones.

@@ -270,10 +270,13 @@ impl Node {
             .map(|(group, snapshot)| (*group, snapshot.checkpoint.clone()));
         let mut restored = RestoredState::new(self.disk.logs.clone(), checkpoints.collect());
         let log_memory_bytes = environment.scenario.log_memory_bytes;
-        let config = NodeConfig {
+        let mut config = NodeConfig {
             log_memory_bytes,
             ..NodeConfig::new(self.id, environment.random.random())
         };
+        if environment.scenario.forces_hubs {
+            config.min_hub_node_count = 0;
+        }
         let (now, topology) =
             (self.read_clocks(environment, environment.now), self.disk.topology.clone());
         if environment.scenario.profile == Profile::Replica {

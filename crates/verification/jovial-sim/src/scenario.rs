@@ -80,6 +80,8 @@ pub struct Scenario {
     pub has_trailing_holds: bool,
     /// Gateways defer and merge mutations, as if they had many clients.
     pub has_busy_gateways: bool,
+    /// A grid has hubs however few its nodes are. No seed selects it.
+    pub forces_hubs: bool,
     pub has_late_release: bool,
     pub has_quotas: bool,
     /// A client commits 300 kB at a time, in the others' partitions. No seed selects it.
@@ -209,6 +211,7 @@ impl Scenario {
                 .filter(|_| has_limits),
             burst_multiplier: 5.0,
             has_large_commits: false,
+            forces_hubs: false,
             has_ordered_links: profile == Profile::Failover,
             profile,
             node_count: choose(

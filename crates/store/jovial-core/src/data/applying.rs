@@ -148,15 +148,26 @@ impl DataPlane {
         }
     }
 
-    /// Lists the replicas of the other participants that have none of `partition`. Where packets cost
-    /// more than a round trip, they learn the outcome from the decision instead.
+    /// Returns whether replicas learn an outcome from the votes, and not only from the decision. Between
+    /// near nodes that is worth no packet, but on a grid the votes share those of the frontiers.
+    fn shares_votes(&self) -> bool {
+        self.link.timeline().is_distant() || !self.routes.grid().is_empty()
+    }
+
+    /// Lists the replicas of the other participants that have none of `partition`, and get its votes from this node.
     fn list_vote_recipients(&self, partition: GroupId, participants: &[GroupId]) -> Vec<NodeId> {
-        if !self.link.timeline().is_distant() {
+        if !self.shares_votes() {
             return Vec::new();
         }
+        let is_distant = self.link.timeline().is_distant();
         let own = self.get_target_replicas(partition);
         let others = participants.iter().flat_map(|other| self.get_target_replicas(*other));
-        others.copied().filter(|node| *node != self.node && !own.contains(node)).collect()
+        let is_recipient = |node: &NodeId| {
+            *node != self.node
+                && !own.contains(node)
+                && (is_distant || self.routes.is_neighbor(*node))
+        };
+        others.copied().filter(is_recipient).collect()
     }
 
     pub(super) fn record_vote(
@@ -180,6 +191,7 @@ impl DataPlane {
         id: TransactionId,
         decision: Decision,
     ) {
+        let shares_votes = self.shares_votes();
         if let Some(replica) = self.partitions.get_mut(&partition) {
             let commit = match decision {
                 Decision::Commit(timestamp) => Some(timestamp),
@@ -188,7 +200,7 @@ impl DataPlane {
             replica.announcer.record_release(&replica.state, id, commit);
             // The followers announce the commit once they have applied a stamp at or above it.
             if let Some((leader, timestamp)) = replica.leader.as_mut().zip(commit)
-                && self.link.timeline().is_distant()
+                && shares_votes
             {
                 leader.proposals.require_stamp(timestamp);
             }

@@ -174,31 +174,36 @@ impl DataPlane {
             deadline,
         };
         self.forwarded.pending.insert(request_id, forwarded);
+        let is_deferred = self.deferral.deferred_callers.remove(&caller);
         if let Some(id) = get_logged_attempt(&request) {
-            self.watch_attempt(now, (partition, leader), id, request_id);
+            self.watch_attempt(now, (partition, leader), (id, request_id), is_deferred);
         }
         let batch = needs_floor(&request).then(|| self.link.timeline_mut().witness_request(leader));
-        let is_deferred = self.deferral.deferred_callers.remove(&caller);
         let (connection, timeout_ms) =
             (caller.connection, timeout.as_millis().try_into().unwrap_or(u32::MAX));
         let forward = Forward { connection, request_id, batch, is_deferred, timeout_ms, request };
         self.outbox.send(Outgoing::Message(leader, DataMessage::Forward(Box::new(forward))));
     }
 
-    /// Has a follower pass on the result of `id`, which it learns one message sooner than `leader`.
+    /// Has a follower pass on the result of `id`, which it learns one message sooner than `leader`. Between
+    /// near nodes, only a neighbor does so for a request that is not deferred, and saves the transit too.
     pub(super) fn watch_attempt(
         &mut self,
         now: Monotonic,
         (partition, leader): (GroupId, NodeId),
-        id: TransactionId,
-        request_id: u64,
+        (id, request_id): (TransactionId, u64),
+        is_deferred: bool,
     ) {
+        let is_distant = self.link.timeline().is_distant();
         if self.partitions.contains_key(&partition) {
             self.watches.insert(now, (partition, id), (self.node, request_id));
-        } else if self.link.timeline().is_distant() {
-            let followers =
-                self.list_remote_replicas(partition).filter(|(node, _)| *node != leader);
-            if let Some((follower, _)) = followers.min_by_key(|(_, round_trip)| *round_trip) {
+        } else if is_distant || !is_deferred && !self.routes.is_neighbor(leader) {
+            let followers = self.list_remote_replicas(partition).filter(|(node, _)| {
+                *node != leader && (is_distant || self.routes.is_neighbor(*node))
+            });
+            let get_rank =
+                |(node, round_trip): &(_, _)| (!self.routes.is_neighbor(*node), *round_trip);
+            if let Some((follower, _)) = followers.min_by_key(get_rank) {
                 let watch = DataMessage::Watch { partition, id, request_id };
                 self.outbox.send(Outgoing::Message(follower, watch));
             }
@@ -218,6 +223,7 @@ impl DataPlane {
         };
         if matches!(result, Ok(DataResponse::Outcome(_) | DataResponse::Outcomes(_))) {
             self.forwarded.record_latency(now - sent_at);
+            self.router.record_outcome(now, partition);
         }
         if let Err(Rejection::NotLeader { leader, .. }) = result {
             self.router.handle_not_leader(partition, leader, self.replicas.get_leader(partition));

@@ -288,7 +288,12 @@ impl DataPlane {
                         *batch = transaction
                             .needs_floor()
                             .then(|| self.link.timeline_mut().witness_request(to));
-                        self.watch_attempt(now.monotonic, (partition, to), transaction.id(), 0);
+                        self.watch_attempt(
+                            now.monotonic,
+                            (partition, to),
+                            (transaction.id(), 0),
+                            false,
+                        );
                         has_local_work = true;
                     }
                     (to, DataMessage::Request { partition, request })

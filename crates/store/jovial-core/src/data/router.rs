@@ -24,6 +24,8 @@ struct Route {
     local_hint: Option<NodeId>,
     last_probe_at: Option<Monotonic>,
     last_wide_probe_at: Monotonic,
+    /// When the latest outcome of a forwarded mutation arrived.
+    last_outcome_at: Option<Monotonic>,
     unanswered_since: Option<Monotonic>,
     /// Since when requests have waited for a leader, which may answer probes and yet be unreachable.
     held_since: Option<Monotonic>,
@@ -57,10 +59,15 @@ impl Router {
         unanswered_since.is_some_and(|since| now >= since + self.get_election_timeout())
     }
 
-    /// Returns whether the latest probe of `partition` was sent after `time`, and has been answered.
+    pub fn record_outcome(&mut self, now: Monotonic, partition: GroupId) {
+        self.routes.entry(partition).or_default().last_outcome_at = Some(now);
+    }
+
+    /// Returns whether no probe of `partition` is unanswered, and a probe or an outcome is later than `time`.
     pub fn has_answered_since(&self, partition: GroupId, time: Monotonic) -> bool {
-        let route = self.routes.get(&partition);
-        route.is_some_and(|it| it.unanswered_since.is_none() && it.last_probe_at > Some(time))
+        self.routes.get(&partition).is_some_and(|it| {
+            it.unanswered_since.is_none() && it.last_probe_at.max(it.last_outcome_at) > Some(time)
+        })
     }
 
     /// Lists the partitions with held requests.
@@ -137,4 +144,15 @@ impl Router {
                 .is_some_and(|(earlier, leader)| leader == node && ![0, term].contains(&earlier)),
         )
     }
+}
+
+#[test]
+fn take_an_outcome_for_the_answer_to_a_probe() {
+    let (mut router, partition, at) = (Router::default(), GroupId(2), Duration::from_millis);
+    router.record_outcome(at(100), partition);
+    assert!(router.has_answered_since(partition, at(99)));
+    assert!(!router.has_answered_since(partition, at(100)));
+    router.begin_probe(at(200), partition);
+    router.record_outcome(at(210), partition);
+    assert!(!router.has_answered_since(partition, at(0)), "the probe is still unanswered");
 }

@@ -14,12 +14,15 @@ pub struct NodeConfig {
     pub seed: u64,
     /// The memory for the data plane's Raft logs. The control plane uses a quarter as much.
     pub log_memory_bytes: usize,
+    /// From this many nodes on, a grid has hubs. They save the timeline's replicas packets, and cost a
+    /// commit two messages. See `journal/fewer-hops.md`.
+    pub min_hub_node_count: usize,
 }
 
 impl NodeConfig {
     /// Returns the default settings.
     pub fn new(node: NodeId, seed: u64) -> Self {
-        Self { node, seed, log_memory_bytes: 128 << 20 }
+        Self { node, seed, log_memory_bytes: 128 << 20, min_hub_node_count: 20 }
     }
 }
 

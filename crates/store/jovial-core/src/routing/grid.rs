@@ -60,6 +60,10 @@ impl Grid {
         self.cells.is_empty()
     }
 
+    pub fn node_count(&self) -> usize {
+        self.positions.len()
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.positions.keys().copied()
     }

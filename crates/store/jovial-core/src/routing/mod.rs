@@ -112,6 +112,7 @@ pub(crate) struct Routes {
     seed: u64,
     links: BTreeMap<NodeId, Link>,
     grid: Grid,
+    min_hub_node_count: usize,
     /// That of `grid`.
     topology_version: Option<u64>,
     cluster_version: ClusterVersion,
@@ -144,6 +145,7 @@ impl Routes {
             seed: config.seed,
             links: BTreeMap::new(),
             grid: Grid::default(),
+            min_hub_node_count: config.min_hub_node_count,
             topology_version: None,
             cluster_version: ClusterVersion::OLDEST,
             intermediate_nodes: FxHashMap::default(),

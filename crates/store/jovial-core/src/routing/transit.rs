@@ -22,6 +22,11 @@ impl Routes {
         &self.grid
     }
 
+    /// Returns whether nodes reach the timeline through hubs. Otherwise they have links to all its replicas.
+    pub fn has_hubs(&self) -> bool {
+        !self.grid.is_empty() && self.grid.node_count() >= self.min_hub_node_count
+    }
+
     /// A control plane has little traffic, and its grid stays empty.
     pub(super) fn follow_topology(&mut self, topology: &Topology) {
         if self.plane == PlaneKind::Data
@@ -55,8 +60,12 @@ impl Routes {
             matches!(class, None | Some((Channel::Requests(_), ..=MAX_SMALL_MESSAGE_BYTES)));
         let is_bypassed = (self.links.get(&destination))
             .is_some_and(|link| now < link.bypassed_until || link.has_fault(now));
-        let is_raft = matches!(message, PeerMessage::Replica(_));
-        (is_short && !is_raft && !is_bypassed && !self.has_link_fault(via)).then_some(via)
+        let is_direct = match message {
+            PeerMessage::Replica(_) => true,
+            PeerMessage::Timeline(_) => !self.has_hubs(),
+            _ => false,
+        };
+        (is_short && !is_direct && !is_bypassed && !self.has_link_fault(via)).then_some(via)
     }
 
     pub(super) fn send_in_transit(

@@ -22,6 +22,8 @@ use crate::{Caller, Monotonic};
 
 /// After this long without an answer, the coordinator looks for the participant's leader.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(60);
+/// Under load it waits for this many times the mean duration of a vote, unless the request is known to be lost.
+const PROBE_LATENCY_FACTOR: u32 = 3;
 /// After this long without an answer from a live leader, a short request counts as lost. A large
 /// one may be waiting for its link, so it is repeated only after a reported loss or to another leader.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
@@ -401,6 +403,8 @@ impl Coordinator {
     }
 
     pub fn check_timeouts(&mut self, now: Monotonic, actions: &mut Vec<CoordinatorAction>) {
+        let load_timeout =
+            (self.average_vote_time * PROBE_LATENCY_FACTOR).clamp(PROBE_TIMEOUT, RESEND_TIMEOUT);
         self.tasks.retain(|id, task| {
             if now >= task.started_at + TASK_TIMEOUT
                 && (now >= task.started_at + LARGE_TASK_TIMEOUT || !task.awaits_large_request())
@@ -415,7 +419,8 @@ impl Coordinator {
                 }));
             }
             let is_late = |participant: &&Participant| {
-                task.is_awaiting(participant) && now >= participant.requested_at + PROBE_TIMEOUT
+                let timeout = participant.recipient.map_or(PROBE_TIMEOUT, |_| load_timeout);
+                task.is_awaiting(participant) && now >= participant.requested_at + timeout
             };
             actions.extend(
                 task.participants
@@ -527,6 +532,38 @@ mod tests {
             coordinator.handle_leader_found(now, partition, leader, actions);
             assert_eq!(send_to_leader(&mut coordinator, actions), expected_count);
         }
+    }
+
+    #[test]
+    fn probe_no_leader_that_votes_as_slowly_as_usual() {
+        let (mut coordinator, actions) = (Coordinator::default(), &mut Vec::new());
+        let (caller, vote_time) = (Caller::new(ConnectionId(1), 1), 2 * PROBE_TIMEOUT);
+        let count_probes = |coordinator: &mut Coordinator, now| {
+            let mut actions = Vec::new();
+            coordinator.check_timeouts(now, &mut actions);
+            actions.iter().filter(|it| matches!(it, CoordinatorAction::FindLeader(_))).count()
+        };
+        for sequence in 0..100 {
+            let shares = build_shares(sequence);
+            let id = shares[0].id();
+            coordinator.start_commit(Monotonic::ZERO, caller, shares.into(), actions);
+            for partition in PARTICIPANTS {
+                coordinator.handle_vote(
+                    vote_time,
+                    partition,
+                    id,
+                    Vote::Committed(Timestamp(1)),
+                    actions,
+                );
+            }
+        }
+        actions.clear();
+        coordinator.start_commit(Monotonic::ZERO, caller, build_shares(100).into(), actions);
+        send_to_leader(&mut coordinator, actions);
+        assert_eq!(count_probes(&mut coordinator, vote_time), 0);
+        assert_eq!(count_probes(&mut coordinator, RESEND_TIMEOUT), 2);
+        coordinator.record_loss(LEADER, Some(PARTICIPANTS[0]));
+        assert_eq!(count_probes(&mut coordinator, PROBE_TIMEOUT), 1);
     }
 
     #[test]

@@ -41,6 +41,7 @@ struct Sample {
     /// Until the session's frontier watch has passed the commit.
     visible_latency: Duration,
     is_read_then_write: bool,
+    has_several_partitions: bool,
 }
 
 /// The latencies of the commits that were in flight at some time of one phase.
@@ -51,6 +52,29 @@ pub struct PhaseReport {
     pub longest_until_visible: Duration,
     /// The highest among the seconds of the phase.
     pub commit_p99: Duration,
+    /// The medians of the blind commits on one partition, and on several.
+    pub one_partition: MedianLatencies,
+    pub several_partitions: MedianLatencies,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MedianLatencies {
+    pub commit: Duration,
+    pub visible: Duration,
+}
+
+impl MedianLatencies {
+    fn new<'a>(samples: impl Iterator<Item = &'a Sample> + Clone) -> Self {
+        let compute_median = |get_latency: fn(&Sample) -> Duration| {
+            let mut latencies = Vec::from_iter(samples.clone().map(get_latency));
+            latencies.sort_unstable();
+            latencies.get(latencies.len() / 2).copied().unwrap_or_default()
+        };
+        Self {
+            commit: compute_median(|it| it.commit_latency),
+            visible: compute_median(|it| it.visible_latency),
+        }
+    }
 }
 
 impl PhaseReport {
@@ -75,6 +99,11 @@ impl PhaseReport {
             latencies.sort_unstable();
             report.commit_p99 = report.commit_p99.max(latencies[latencies.len() * 99 / 100]);
         }
+        let blind =
+            samples.iter().filter(|it| phase.contains(&it.started_at) && !it.is_read_then_write);
+        [report.one_partition, report.several_partitions] = [false, true].map(|expected| {
+            MedianLatencies::new(blind.clone().filter(|it| it.has_several_partitions == expected))
+        });
         report
     }
 }
@@ -150,7 +179,15 @@ impl Session {
         let commit_latency = simulation.now() - started_at;
         self.watch.wait_for_upper(&tables[0], timestamp).await.expect("the table exists");
         let visible_latency = simulation.now() - started_at;
-        let sample = Sample { started_at, commit_latency, visible_latency, is_read_then_write };
+        let has_several_partitions =
+            tables.iter().any(|it| it.partition() != tables[0].partition());
+        let sample = Sample {
+            started_at,
+            commit_latency,
+            visible_latency,
+            is_read_then_write,
+            has_several_partitions,
+        };
         tracing::debug!(process = %self.process.name, ?tables, ?sample, "measured a commit");
         sample
     }

@@ -1,4 +1,4 @@
-//! The timeline in a cluster with a grid, where no replica could answer every node.
+//! The timeline in a cluster so large that no replica could answer every node.
 //!
 //! Each node that is no replica is a *member* of one replica of its column, its *hub*.
 //!
@@ -53,7 +53,7 @@ struct MemberWaits {
 
 #[derive(Debug, Default)]
 pub(super) struct HubState {
-    /// It may be this node. `None` in a cluster without a grid.
+    /// It may be this node. `None` in a cluster without hubs.
     pub node: Option<NodeId>,
     /// What the next `poll` passes on.
     pub request: HubRequest,
@@ -84,7 +84,7 @@ impl TimelineClient {
             (*replica != node, has_fault, !grid.is_same_column(node, *replica), priority)
         };
         let replicas = self.view.replicas.iter().map(|replica| replica.node);
-        self.set_hub(replicas.filter(|_| !grid.is_empty()).min_by_key(get_rank));
+        self.set_hub(replicas.filter(|_| routes.has_hubs()).min_by_key(get_rank));
     }
 
     pub(in crate::timeline) fn set_hub(&mut self, hub: Option<NodeId>) {
