@@ -60,4 +60,4 @@ In `quarter.toml` a node sends about 8,500 messages a second to other nodes. A t
 
 A fixed default of 1 GiB refused more than 380,000 collections, which release 0.5.0 had accepted. It also kept a node with 30 million holds above its limit,
 so that its logs had their least size. A default of a share of the machine would let every buffer grow with it, in each of several nodes on one machine. So the buffers keep the
-shares of 1 GiB, and only the limit follows the state. With the default, 1.5 million collections had a commit p99 of 3.9 ms and took 2,518 MiB.
+shares of 1 GiB, and only the limit follows the state. With the default, 1.5 million collections had a commit p99 of 3.9 ms and took 2,518 MiB. The limit was [raised later](bugs/default-memory-limit-shrinks-logs.md).

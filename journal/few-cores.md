@@ -34,7 +34,7 @@ A route that becomes slower now takes up to two minutes to count as distant. It 
 | The lowest holds are found by independent lookups, not by a galloping merge | `fill_lowest` 5.2 to 6.7 | Not measured by itself |
 | A cached summary of each block's keys. The test has 12 files, 270 MB of rows in skewed tables, ranges of 20 keys and a cold CPU cache | 49, 60, 66 µs and 32 kB from files for each read | 59, 50, 49 µs and 18 kB |
 
-The first version of the summaries cached each block that it summarized. Those blocks evicted the summaries, and reads still loaded 27 kB.
+The first version of the summaries cached each block that it summarized. Those blocks evicted the summaries, and reads still loaded 27 kB. [Key indexes](aged-reads.md) have since replaced them.
 
 ## Many holds
 

@@ -142,7 +142,7 @@ impl Generator {
 fn run_read(engine: &Engine, group: usize, timestamp: Timestamp, mut query: Query) -> (u64, bool) {
     let (mut byte_count, mut is_inline) = (0, true);
     loop {
-        let mut read = engine.pin_read(GroupId(group as _), timestamp, query.clone());
+        let read = engine.pin_read(GroupId(group as _), timestamp, query.clone());
         let page = if read.is_cheap() { None } else { read.find_cached_page() };
         is_inline &= page.is_some() || read.is_cheap();
         let page = page.unwrap_or_else(|| read.read_page().unwrap());

@@ -92,18 +92,16 @@ impl StorageTask {
 impl ReadTask {
     fn start(self, member: &Member, cached_read_time: &mut Duration) -> Option<Arc<ClientHandle>> {
         let is_scan = self.query.is_scan();
-        let mut read =
-            member.reads.pin_read(&member.engine, (self.group, self.timestamp), self.query);
+        let read = member.reads.pin_read(&member.engine, (self.group, self.timestamp), self.query);
         let is_move =
             matches!(self.reader, Reader::Plane { caller: Caller { gateway: None, .. }, .. });
-        let is_cheap = read.is_cheap();
         let mut find_cached_page = || {
             let started_at = (*cached_read_time < MAX_CACHED_READ_TIME).then(Instant::now)?;
             let page = read.find_cached_page();
             *cached_read_time += started_at.elapsed();
             page
         };
-        let page = if !is_move && is_cheap {
+        let page = if !is_move && read.is_cheap() {
             read.read_page()
         } else if !is_move && let Some(page) = find_cached_page() {
             Ok(page)

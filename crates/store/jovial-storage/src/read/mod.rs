@@ -111,11 +111,11 @@ impl PinnedRead {
 
     /// Returns the page of a short read of contents, if the memtables and the caches have it.
     /// That needs no disk access, and less time than handing the read to another thread.
-    pub fn find_cached_page(&mut self) -> Option<ReadPage> {
+    pub fn find_cached_page(&self) -> Option<ReadPage> {
         let Query { targets, updates_after, .. } = &self.query;
         let is_short =
             targets.len() * SEEK_COST_BYTES <= CACHED_SCAN_BYTES && !self.query.is_scan();
-        let data = self.data.as_mut().ok().filter(|_| is_short && updates_after.is_none())?;
+        let data = self.data.as_ref().ok().filter(|_| is_short && updates_after.is_none())?;
         let page = ReadPage::new(self.timestamp, &self.query);
         let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
         page.max_scanned_bytes = page.max_scanned_bytes.min(CACHED_SCAN_BYTES);
@@ -129,7 +129,7 @@ impl PinnedRead {
     /// Fails with `unavailable` if the data cannot be read or fails a checksum, and with `invalid` if
     /// it cannot return a count.
     pub fn read_page(self) -> jovial_types::Result<ReadPage> {
-        let mut data = self.data?;
+        let data = self.data?;
         let generation = data.generation;
         let page = ReadPage::new(self.timestamp, &self.query);
         let mut page = PageBuilder::new(&self.shared.store.tuning, page, self.can_split_counts);
@@ -137,7 +137,7 @@ impl PinnedRead {
             None if self.query.options.split_count > 0 => {
                 read_split_keys(data, &self.query, &mut page)
             }
-            None => read_contents(&mut data, &self.query, &mut page),
+            None => read_contents(&data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),
         };
         result.map(|()| page.finish()).map_err(|error| {
@@ -242,8 +242,8 @@ fn choose_view(source: &Source, timestamp: Timestamp) -> View {
 }
 
 /// Returns a merge of the updates of `sources` from `start` to the end of the target at `target_index`.
-fn open_target(
-    sources: &[Source],
+fn open_target<'a>(
+    sources: impl Iterator<Item = &'a Source>,
     (query, target_index): (&Query, u32),
     start: Update<'_>,
     timestamp: Timestamp,
@@ -254,9 +254,8 @@ fn open_target(
     let is_cache_only = page.seek_budget_bytes.is_some();
     for source in sources {
         let is_filtered = is_cache_only && filter_range.is_some();
-        page.charge_seek(
-            SKIP_COST_BYTES + if is_filtered { source.count_filtered_bytes() } else { 0 },
-        )?;
+        let filtered_bytes = if is_filtered { source.count_filtered_bytes() } else { 0 };
+        page.charge_seek(SKIP_COST_BYTES + filtered_bytes)?;
         let is_in_range = |key: &[u8]| range.contains(key);
         let Some(source) = narrow_source(source, filter_range.clone(), Order::Key, is_in_range)
         else {
@@ -274,17 +273,22 @@ fn open_target(
     Ok(merge)
 }
 
-fn read_contents(data: &mut PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
+fn read_contents(data: &PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
     let timestamp = data.window.max;
     let successor_value = get_successor_value(query);
+    // The runs of one collection, and its index. A read that waits for a thread keeps none.
+    let (mut runs, mut runs_index) = (Vec::with_capacity(2 * data.version.batches.len()), None);
     for &(target_index, collection_index) in &data.targets {
-        let PinnedCollection { sources, aliases } = &mut data.collections[collection_index];
+        let PinnedCollection { sources, aliases } = &data.collections[collection_index];
         let target = &query.targets[target_index as usize];
-        if target.range.end.is_some() && !aliases.is_empty() {
-            data.version.prefetch_runs(target.collection);
+        if runs_index.replace(collection_index) != Some(collection_index) {
+            if target.range.end.is_some() {
+                data.version.prefetch_runs(target.collection);
+            }
+            runs.clear();
+            data.version.collect_runs(aliases, data.window, &mut runs);
         }
-        sources.reserve(2 * data.version.batches.len() * aliases.len().min(1));
-        data.version.collect_runs(&std::mem::take(aliases), data.window, sources);
+        let sources = sources.iter().chain(&runs);
         let cursor = query.cursor.as_ref().filter(|cursor| cursor.target_index == target_index);
         let start = cursor.map_or_else(Update::default, |cursor| Update {
             key: &cursor.key,
@@ -292,11 +296,10 @@ fn read_contents(data: &mut PinnedData, query: &Query, page: &mut PageBuilder<'_
             ..Update::default()
         });
         let start = clamp_start(start, &target.range);
-        let mut merge = open_target(sources, (query, target_index), start, timestamp, page)?;
+        let mut merge =
+            open_target(sources.clone(), (query, target_index), start, timestamp, page)?;
         let is_last_target = target_index as usize + 1 == query.targets.len();
-        if target.range.end.is_none() && target.shard.is_none() {
-            page.expected_bytes = sources.iter().map(Source::row_bytes).sum::<u64>() as usize;
-        }
+        page.stored_bytes = sources.clone().map(Source::row_bytes).sum::<u64>() as usize;
         while let Some(sum) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
             page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
             let update = Update { timestamp, ..merge.update() };
@@ -308,7 +311,7 @@ fn read_contents(data: &mut PinnedData, query: &Query, page: &mut PageBuilder<'_
                 return Ok(());
             }
         }
-        let seek_bytes = sources.len() * SEEK_COST_BYTES;
+        let seek_bytes = sources.count() * SEEK_COST_BYTES;
         page.scanned_bytes += seek_bytes;
         // A read from memory has its own budget for seeks.
         page.max_scanned_bytes =

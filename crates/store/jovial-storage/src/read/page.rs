@@ -18,8 +18,8 @@ pub(super) struct PageBuilder<'a> {
     /// The target index, the timestamp and the rows of the last chunk.
     chunk: Option<(u32, Timestamp, RowsBuilder)>,
     byte_count: usize,
-    /// About the most bytes of the next chunk, if they are known. Growing its buffer would copy them.
-    pub expected_bytes: usize,
+    /// The size of the current target's sources, until its chunk has reserved room for them.
+    pub stored_bytes: usize,
     pub scanned_bytes: usize,
     /// The `scanned_bytes` at which the page ends.
     pub max_scanned_bytes: usize,
@@ -35,7 +35,7 @@ impl<'a> PageBuilder<'a> {
             page,
             chunk: None,
             byte_count: 0,
-            expected_bytes: 0,
+            stored_bytes: 0,
             scanned_bytes: 0,
             max_scanned_bytes: tuning.page_scan_bytes,
             seek_budget_bytes: None,
@@ -89,12 +89,14 @@ impl<'a> PageBuilder<'a> {
             self.finish_chunk();
             self.byte_count += CHUNK_OVERHEAD_BYTES;
         }
-        let (_, _, rows) = self.chunk.get_or_insert_with(|| {
-            let (mut rows, page_bytes) = (RowsBuilder::default(), self.tuning.page_bytes);
+        let (_, _, rows) =
+            self.chunk.get_or_insert_with(|| (position.0, position.1, RowsBuilder::default()));
+        // Doubling would copy a large chunk again, and leave a full page with twice its size.
+        let page_bytes = self.tuning.page_bytes;
+        if self.stored_bytes > 0 && rows.byte_count() >= page_bytes / 16 {
             let free_bytes = (page_bytes + page_bytes / 16).saturating_sub(self.byte_count);
-            rows.reserve(0, std::mem::take(&mut self.expected_bytes).min(free_bytes));
-            (position.0, position.1, rows)
-        });
+            rows.reserve(0, std::mem::take(&mut self.stored_bytes).min(free_bytes));
+        }
         for diff in split_sum(sum) {
             rows.push(update.key, update.value, diff);
             self.byte_count += update.byte_count();

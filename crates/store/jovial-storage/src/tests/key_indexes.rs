@@ -6,6 +6,7 @@ use jovial_types::{CollectionId, KeyRange, Row, Timestamp};
 
 use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, query_table};
 use super::simulated_disk::SimulatedDisk;
+use crate::batch::KeyIndex;
 use crate::options::Tuning;
 
 fn query_range(start: u32, end: u32) -> Query {
@@ -21,6 +22,12 @@ fn measure_ranges(node: &TestEngine, start: u32, end: u32) -> (usize, u64) {
     let count_rows = |key| node.read(1, &query_range(key + start, key + end)).unwrap().len();
     let row_count = (0..200_000).step_by(1000).map(count_rows).sum();
     (row_count, node.disk.lock().read_bytes - initial_bytes)
+}
+
+fn list_index_sizes(node: &TestEngine) -> Vec<u64> {
+    let version = node.engine.shared.get_group(GROUP).state.lock().version.clone();
+    let indexes = version.batches.iter().map(|batch| batch.file.file.key_index.read());
+    indexes.map(|index| index.as_ref().map_or(0, KeyIndex::memory_bytes)).collect()
 }
 
 fn get_uncached_tuning() -> Tuning {
@@ -80,14 +87,33 @@ fn keep_the_indexes_of_the_smallest_files_within_the_budget() {
     }
     for _ in 0..3 {
         node.maintain_key_indexes();
-        let version = node.engine.shared.get_group(GROUP).state.lock().version.clone();
-        let sizes = Vec::from_iter(version.batches.iter().map(|batch| {
-            batch.file.file.key_index.read().as_ref().map_or(0, |index| index.memory_bytes())
-        }));
+        let sizes = list_index_sizes(&node);
         assert!((30_000..=40_000).contains(&sizes.iter().sum::<u64>()), "sizes={sizes:?}");
         assert!(sizes[7] > 400 && sizes[8] > 400, "sizes={sizes:?}");
         assert_eq!(measure_ranges(&node, 0, 10).0, 200);
     }
+}
+
+#[test]
+fn keep_the_budget_while_a_large_file_is_indexed() {
+    let tuning = Tuning { key_index_bytes: 400_000, ..get_uncached_tuning() };
+    let node = TestEngine::open(SimulatedDisk::new(), tuning.clone()).unwrap();
+    node.write_keys((0..20_000).map(|index| 10 * index), 1, 1);
+    node.write_checkpoint(1);
+    let node = TestEngine::open(node.disk.restart_process(), tuning).unwrap();
+    (0..2).for_each(|_| _ = measure_ranges(&node, 1, 9));
+    let pause_count = std::cell::Cell::new(0);
+    crate::indexing::maintain_key_indexes(&node.engine.shared, || {
+        let sizes = list_index_sizes(&node);
+        assert!(sizes.iter().sum::<u64>() <= 400_000, "sizes={sizes:?}");
+        for _ in 0..3 {
+            node.write_keys(0..20_000, 1, 1);
+            node.write_checkpoint(1);
+        }
+        pause_count.set(pause_count.get() + 1);
+        true
+    });
+    assert!(pause_count.get() >= 3, "pause_count={pause_count:?}");
 }
 
 #[test]

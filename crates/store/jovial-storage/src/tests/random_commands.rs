@@ -172,7 +172,7 @@ impl Simulation {
     }
 
     fn finish_pinned_reads(&mut self) {
-        for (mut read, expected) in self.pinned_reads.drain(..) {
+        for (read, expected) in self.pinned_reads.drain(..) {
             let (is_cheap, read_bytes) = (read.is_cheap(), self.node.disk.lock().read_bytes);
             self.node.disk.lock().has_page_cache ^= true;
             let cached_page = read.find_cached_page();

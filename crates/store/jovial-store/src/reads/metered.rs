@@ -27,7 +27,7 @@ impl MeteredRead {
         self.read.is_cheap()
     }
 
-    pub fn find_cached_page(&mut self) -> Option<ReadPage> {
+    pub fn find_cached_page(&self) -> Option<ReadPage> {
         self.read.find_cached_page().inspect(|page| self.counter.record_page(page))
     }
 
