@@ -319,6 +319,22 @@ fn witness_and_publish_in_four_hops_between_members_and_their_hubs_only() {
     }
 }
 
+/// Each hub has a member that reads a floor in every step.
+#[test]
+fn publish_in_two_hops_through_busy_hubs() {
+    let (mut network, leader, follower) = (create_network_with_hubs(), 10, 6);
+    let mut stamps = Vec::new();
+    for step in 0..20 {
+        (5..10).for_each(|member| _ = network.nodes[member].client.request_floor());
+        stamps.push(network.get_timestamp(leader));
+        network.nodes[leader].client.publish_stamp(stamps[step], &[]);
+        if step >= 10 {
+            assert!(network.nodes[follower].client.published() >= stamps[step - 2], "step={step}");
+        }
+        network.step(STEP);
+    }
+}
+
 #[test]
 fn share_one_request_of_hub_among_its_members() {
     let count_messages = |members: &[usize]| {

@@ -6,6 +6,9 @@
 //! 2. The hub makes one request for all its members, whose reports go to every replica.
 //! 3. So every hub counts the majorities, and sends a summary to each member whose wait has ended.
 //!
+//! A hub that relays also raises its value to the clock. Under load a stamp is then published after two
+//! messages instead of four, which is before its entry is committed.
+//!
 //! Nothing is repeated. A member whose wait is overdue asks the replicas itself, as without a hub.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -175,7 +178,7 @@ impl TimelineClient {
 
     /// Has the reports of this hub's next request go to every replica, if another hub needs them.
     /// Returns the members' batches that they must cover. Call it before the own batch closes.
-    pub(super) fn begin_relay(&mut self) -> Vec<Batch> {
+    pub(super) fn begin_relay(&mut self, now: Now) -> Vec<Batch> {
         if self.get_remote_hub().is_some() {
             self.hub.relayed_batches.clear();
             return Vec::new();
@@ -186,6 +189,7 @@ impl TimelineClient {
         }
         let batches = std::mem::take(&mut self.hub.relayed_batches);
         if has_new_batch || has_new_stamp {
+            self.propose_clock(now);
             for replica in self.view.replicas.iter().filter(|it| it.node != self.batch.node) {
                 let peer = self.peers.entry(replica.node).or_default();
                 peer.is_report_due = true;

@@ -465,9 +465,9 @@ impl TimelineClient {
             }
         }
         if now.monotonic < self.reporting_until {
-            self.proposed_value = self.proposed_value.max(self.get_clock(now).min(self.ceiling));
+            self.propose_clock(now);
         }
-        let relayed_batches = self.begin_relay();
+        let relayed_batches = self.begin_relay(now);
         let awaited_value = self.awaited_value.min(self.ceiling.previous());
         self.batch.number += u64::from(std::mem::take(&mut self.has_open_batch));
         self.count_local_replica(now, is_broadcast_due);
@@ -488,6 +488,10 @@ impl TimelineClient {
             Wait { number: self.awaited_number, value: awaited_value, started_at: now.monotonic };
         self.wait = self.wait.into_iter().chain([latest]).find(is_pending);
         get_progress(self) != progress
+    }
+
+    fn propose_clock(&mut self, now: Now) {
+        self.proposed_value = self.proposed_value.max(self.get_clock(now).min(self.ceiling));
     }
 
     pub(crate) fn poll_and_send(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
