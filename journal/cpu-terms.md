@@ -16,15 +16,19 @@ A round touches each structure once, and the bytes that stream through the core 
 
 ## Changes
 
-| Change | Before | After | On 48 machines, before |
+The last column has millicores of a typical node of the 48, from one run before and one after. The second had other machines, and the other changes of this release.
+
+| Change | Local: before | After | On 48 machines |
 |---|---|---|---|
-| A send buffer starts 128 bytes into its block. The term is the copy in rustls's encryption | 10.0, 9.1. Overloaded, 17 | 2.2, 2.2 | 1.3 millicores |
-| A hash table gives a collection's tenant, instead of the catalog's tree | 7.4, 7.8 | 3.5, 4.3 | 4 |
-| Peers' frames are decoded without counting their memory, which had no limit | 21.6, 19.6 | 16.9, 16.9 | 29 |
-| [One thread syncs both files of the log](write-ahead-log.md#one-thread-under-pressure) under pressure | 173, 163 | 165, 164, with more syncs | 38 |
-| A round of sinces is one batch if the partition has at most 131,072 holds. Each batch scans them all, and 400 owners made batches of 163 collections | 2.7, 2.3 | 2.7, 2.5, as expected with 10 owners | 9.4 |
-| The authority keeps the earliest deadline of its leases. Each batch of renewals scanned them three times on every voter, and once more on the leader | Not measured with many leases | | 16 to 20 on a voter, for about 3,000 leases |
-| A connection's buffer grows only after two large uses in a row. One page of a scan gave the next dozens of replies blocks of 256 KiB | Not measured by itself | | 13 in the burst, nearly all page faults |
+| The authority keeps the earliest deadline of its leases. Each batch of renewals scanned about 3,000 three times on every voter, and once more on the leader | | | 20.2 to 7.4, on a voter |
+| [One thread syncs both files of the log](write-ahead-log.md#one-thread-under-pressure) under pressure | 173, 163 | 165, 164, with more syncs | 38 to 30 |
+| A round of sinces is one batch if the partition has at most 131,072 holds. Each batch scans them all, and 400 owners made batches of 163 collections | 2.7, 2.3 | 2.7, 2.5, as expected with 10 owners | 10.4 to 3.8 |
+| A hash table gives a collection's tenant, instead of the catalog's tree | 7.4, 7.8 | 3.5, 4.3 | 4.2 to 1.5 |
+| A send buffer starts 128 bytes into its block. The term is the copy in rustls's encryption | 10.0, 9.1 | 2.2, 2.2 | No gain: 1.3 to 1.4 |
+| Peers' frames are decoded without counting their memory, which had no limit | 21.6, 19.6 | 16.9, 16.9 | No gain: all decoding of frames went from 36.3 to 35.7 |
+| A connection's buffer grows only after two large uses in a row. One page of a scan gave the next dozens of replies blocks of 256 KiB | | | Page faults in those buffers, in the burst: 20 to 3. The higher memory limit has a share in that |
+
+Together that is about 17 millicores of a typical node's steady load, or 3% of its computing.
 
 **The copy.** rustls copies a record to 5 bytes after the start of a new block, and large blocks start at the same offset in a page. glibc 2.36 copies more than 2 KiB with `rep movsb`,
 which on this Zen 4 is slow if the destination is just ahead of the source within a page. The copy took twice as long as the cipher.
@@ -65,6 +69,17 @@ That is 18%. Streams are already acknowledged at every second segment, and the s
 | A regression since 0.6.0 | None. In two pairs of runs, the data threads had 27,133 samples outside the kernel in 0.6.0, and 27,529 before these changes |
 
 Profile-guided optimization was not tried. It suits such a profile, but a stored profile names symbols by a hash of the compiler and of every dependency, and would silently stop applying.
+
+## Three nodes on one core
+
+Release 0.6.0 ran beside a build with these changes and those to the storage engine and to flow control, for 90 s, once for each rate. Reads were a quarter of the table writes. The machine had a load average of about 100.
+
+| Offered table writes a second | 0.6.0 | The new build |
+|---|---|---|
+| 11,000 | Calls failed from second 42 on, 43,833 in all | None failed. The visible p99 was 462 ms |
+| 16,000 | 10,467 acknowledged a second, and 239,686 failed calls | 15,158, and 154,396 |
+
+So the target of twice the rate is not shown.
 
 ## What remains
 
