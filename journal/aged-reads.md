@@ -29,6 +29,18 @@ In the fifth minute, with 56 files and 1.9 GB, from one run of 0.6.0 and two new
 
 A read of 0.6.0 also made its inline attempt in vain there, since a memory file system refuses `RWF_NOWAIT`.
 
+Clusters confirm it. Their new builds also have this release's other changes, so only the terms of reads belong to this entry. Each cell is one run, in millicores of a node.
+
+| Run | Term | Before | After |
+|---|---|---|---|
+| Three nodes on one core, 6,000 table writes a second, in seconds 170 to 200. Both ran at the same time | `read` threads and inline reads | 61 | 13 |
+| | `scan` threads | 20 | 15 |
+| The same at 9,000, in seconds 120 to 150 | `read` and `apply` threads | 108 | 15 |
+| | Failed calls in the whole run | 2,315 | 0 |
+| `growth.toml` on 48 machines, the median one | Short reads in the second steady period; in the burst; after it | 42; 134; 79 | 22; 49; 35 |
+| | Scans, likewise. Their volumes differed, since both runs had failed calls | 10; 44; 23 | 7; 20; 22 |
+| | Page faults, likewise, with [the higher memory limit](bugs/default-memory-limit-shrinks-logs.md) | 4; 35; 11 | 0.3; 11; 0.3 |
+
 ## Roofline
 
 In the fifth minute a short read returns 1.8 kB on average. It needs no block without a row of its range, and cannot do with less than one checksummed block for each run that has one.
@@ -85,4 +97,4 @@ Within the engine, the kernel's copy is a quarter and the merge a third. No inst
 | Cache the consolidated contents of tables that are scanned often | It serves only repeated scans, and needs about a fifth of the data in memory |
 | Redirect a scan's later pages to a replica, as large writes are | It halves their bytes on the network, but gives the hottest nodes a connection from every client |
 
-**The target of twice the sustained rate on one core was not measured.** On this machine, 8,000 table writes a second already failed. The engine's part of that rate halved, as the first table shows.
+**The target of twice the sustained rate on one core was not measured.** On this machine, 8,000 table writes a second failed in one hour, and 9,000 held for 150 s in the next. The engine's part of that rate halved, as the first table shows.
