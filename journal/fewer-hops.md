@@ -62,6 +62,21 @@ Each figure is the geometric mean of nine seconds, and a visible latency also th
 - **Wrong guess: that a second hub would cut the tail.** With its report, any third replica has a majority a hop sooner, and a starved hub has a substitute. It gained 3 ms at best, and doubles the members of a hub.
 - The limit of 20 nodes is not measured. On 12 machines hubs [cost 4 ms and saved no packets](small-machines.md#fourth-attempt-batching-by-pressure-the-grid-and-direct-connections), and on 24 nodes that shared 6 cores they [won](grid.md#measurements).
 
+### Shorter waits
+
+A second run on those machines had two hubs throughout, and six seconds for each variant. Syncs, replies and frames are otherwise two rounds apart.
+
+| Variant | Visible p50 / p90 / p99, ms |
+|---|---|
+| No change | 119 / 215 / 401 |
+| A sync in each round | 113 / 203 / 372 |
+| Replies in each; frames in each; all three | 121 / 222 / 390; 126 / 241 / 426; 121 / 203 / 323 |
+| All three, with rounds of 6 ms | 118 / 195 / 342 |
+| Rounds of 2 ms, with replies in every second one | 121 / 231 / 479 |
+| The hubs' rounds 2.5 times as long | 122 / 211 / 329 |
+
+None was kept. The machines are as busy as they can be, so each wait that is removed returns as a wait for a core. More syncs may gain 5%, and their CPU time would be missing in the burst.
+
 ## On shared cores
 
 12 nodes had 3 cores of a busy machine, at 6,000 table writes a second. The variants took turns, with eight seconds each. The nodes filled their cores in all of them, and differences under a fifth mean little.
