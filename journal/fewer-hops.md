@@ -26,6 +26,9 @@ None adds a kind of message, so none waits for a cluster version.
 
 The last saves messages and no hop. A coordinator probed three replicas every 20 ms for each vote or decision that took 60 ms. On a starved node of 12, probes and their answers were a third of all messages.
 
+A later profile of the burst showed the other costs: about 15 millicores of a node for the messages, and 200 in one search on the largest tenant's leader. That is probably the search for a decision's lock
+among all commands in flight, since a follower's vote now often precedes the leader's. It now runs only for a lease that has asked for a lock. The profile was not repeated, and the search for the guards of a resent write is as long.
+
 ## Counting hops
 
 The simulator's failover workload has 500 commits a second. With messages of 1 ms on average, syncs of 0.5 and no CPU cost, its milliseconds are hops. They include
@@ -98,7 +101,8 @@ One run had a visible p99 of 4.2 round trips of 20 ms, against 2.1 on three node
 |---|---|---|
 | The simulator, blind commits at their own session | 1.7 | 2.1 |
 | A fifth of `brief.toml` at a round trip of 100 ms, on a busy machine | 2.4 | 2.8 |
-| A quarter, of blind writes, at 20 ms on that machine | 4.7 | 5.8 |
+| A quarter at 20 ms, while the delay's error had a p99 of 3.5 ms | 2.6 | 2.9 |
+| The same of blind writes, while that error was 10 and 16 ms | 4.7 | 5.8 |
 
 A client with two near gateways adds no [witness](one-round-trip.md#witnesses), so a commit that its own zone leads takes two round trips. That is the 0.4. A witness needs the same replicas and a leader that the client has pinged,
 and such a client has only one distant gateway, so most of those commits would find none. The last row shows how scheduling delays add whole round trips at 20 ms, and five nodes took a third more CPU time than three.

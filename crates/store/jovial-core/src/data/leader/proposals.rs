@@ -595,6 +595,8 @@ impl Proposals {
                 self.deduplicate_rows(attempt, mutation, partition);
             }
             if let Command::Decide { id, decision: Decision::Commit(_) } = &proposal.command
+                // The search may visit every command in flight.
+                && self.locks.has_request_of(id.lease)
                 && let Some(number) = self.find_reservation(*id, partition, &commands)
             {
                 self.locks.release_lock(LockId { number, lease: id.lease });

@@ -204,6 +204,11 @@ impl<R> LockTable<R> {
         self.remove_entries(|it| it.request.id == id, |_| LockAnswer::Replaced);
     }
 
+    /// Returns whether `lease` holds or awaits a lock.
+    pub fn has_request_of(&self, lease: LeaseId) -> bool {
+        self.held.iter().chain(&self.queue).any(|entry| entry.request.id.lease == lease)
+    }
+
     /// Removes what a closed connection has requested. `gateway` is `None` for this node.
     pub fn release_connection(&mut self, gateway: Option<NodeId>, connection: ConnectionId) {
         let is_owned = |Entry { request: LockRequest { caller, .. }, .. }: &Entry| {

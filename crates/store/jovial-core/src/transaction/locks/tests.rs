@@ -393,3 +393,12 @@ fn admit_write_whose_partitions_all_have_locks() {
         }
     }
 }
+
+#[test]
+fn find_held_and_waiting_requests_of_a_lease() {
+    let mut table = start_locks(&["a", "a"]);
+    let list_owners = |table: &Table| [1, 2, 3].map(|owner| table.has_request_of(LeaseId(owner)));
+    assert_eq!(list_owners(&table), [true, true, false]);
+    release_lock(&mut table, 1);
+    assert_eq!(list_owners(&table), [false, true, false]);
+}
