@@ -7,4 +7,5 @@
   always for a new hold, and for a downgrade or an advance if the source has replaced another. Their caller has named the history before, so a first history needs no proof.
   `jovial read --freshest` and Python's `split_snapshot` take a version too.
 - **Cost:** Those calls need a version where a plain offset passed. Rust's `ReadHold::downgrade` cannot fail, and still applies an offset to the history that it holds.
+- **Open:** A downgrade or an advance over gRPC or HTTP is checked [only if it asks](session-refuses-offsets-of-earlier-client.md).
 - **Tests:** `test_refuse_offset_of_dropped_source`, `test_refuse_offset_of_dropped_source_in_savepoint_command`, `test_read_future_row_at_freshest_time_with_version`

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import time
 
 import jovial
@@ -13,6 +14,7 @@ from cluster import (
     build_write,
     poll_until,
     start_thread,
+    wait_until,
 )
 from links import Link
 
@@ -33,6 +35,17 @@ def load_source(client, lease, key, timestamp):
     client.create_collections(SOURCE, kind="source", retention_ms=600_000)
     lease.open_writer(SOURCE).append([(key, "", timestamp, 1)], timestamp + 1)
     return client.describe_collection(SOURCE).history_version
+
+
+def hold_replacement(client):
+    """Creates `SOURCE` twice, and a savepoint at offset 3 of the second. Returns its version."""
+    with client.open_lease("loader") as lease:
+        load_source(client, lease, "old", 7)
+        client.drop_collections(SOURCE)
+        version = load_source(client, lease, "new", 7)
+    start = jovial.Position(3, {SOURCE: version})
+    client.create_savepoint(SOURCE, SOURCE, ttl_ms=600_000, timestamp=start)
+    return version
 
 
 def replace_machines(cluster, indexes):
@@ -79,6 +92,60 @@ def test_refuse_delayed_commit_after_reported_fence(cluster, is_control, has_oth
     close.join()
     assert poll_until(is_fenced, 60)
     assert not is_reported or cluster.run_step("read", TABLE).body["rows"] == expected_rows
+
+
+def test_end_lease_of_candidate_at_shutdown_of_its_session(cluster, client):
+    def campaign():
+        with pytest.raises(jovial.FencedError) as raised:
+            candidate.campaign(role)
+        # After an expiry, the client raises its own error, which has no `lease=`.
+        outcomes.append("lease=" in str(raised.value) and candidate.wait_until_ended(0))
+
+    def has_candidate():
+        with contextlib.closing(client.watch_membership()) as memberships:
+            return next(memberships).leaders[role].standby_count == 1
+
+    role, outcomes = "tenant/shop/role", []
+    cluster.start_session(index=SESSION_INDEX + 1)
+    with jovial.Client(cluster.get_address(SESSION_INDEX + 1)) as other:
+        leader = client.open_lease("leader").campaign(role)
+        candidate = other.open_lease("candidate")
+        thread = start_thread(campaign)
+        wait_until("a candidate", has_candidate)
+        cluster.stop_process(f"session{SESSION_INDEX + 1}", signal.SIGTERM)
+        thread.join(CALL_TIMEOUT_SECS)
+        assert outcomes == [True]
+        leader.close()
+
+
+def test_raise_at_least_hold_to_creation_of_view(cluster, client):
+    view = "shop/counts"
+    cluster.start_compute_cluster()
+    client.create_collections(TABLE, retention_ms=600_000)
+    timestamp = cluster.upsert_rows(TABLE)
+    cluster.call_step("create-view", name=view, cluster="c1", op="count", inputs=[TABLE])
+    cluster.run_step("read", view)
+    with client.open_lease("reader") as lease:
+        sinces = lease.add_holds({TABLE: timestamp, view: timestamp}, at_least=True)
+        assert sinces[TABLE] == timestamp < sinces[view]
+
+
+@pytest.mark.known_issue("a gRPC or HTTP call that has no version moves the hold of any history")
+def test_refuse_plain_offset_of_dropped_source_over_http(cluster, client, is_control):
+    hold_replacement(client)
+    options = {"requires_history_versions": True} if is_control else {}
+    response = cluster.call_session("advance-savepoint", name=SOURCE, timestamp=7, **options)
+    assert response.error == "compacted"
+
+
+def test_accept_offsets_of_client_that_sends_no_version(cluster, client):
+    """Python 0.6.0 sends these requests for a `Position`."""
+    version, lease = hold_replacement(client), cluster.open_lease()
+    versions = {SOURCE: version}
+    cluster.call_step("add-holds", lease=lease, sinces={SOURCE: 3}, history_versions=versions)
+    assert cluster.call_session("downgrade-holds", lease=lease, sinces={SOURCE: 6}).is_ok
+    assert cluster.call_session("advance-savepoint", name=SOURCE, timestamp=6).is_ok
+    assert client.get_savepoint(SOURCE).since == 6
 
 
 def test_restore_above_timestamps_of_forced_recovery(cluster, is_control):

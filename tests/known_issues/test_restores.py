@@ -1,13 +1,15 @@
 """Backups must release their history, and a repeat after a restore must apply at most once."""
 
 import json
+import re
 import shutil
 import signal
 import time
 
+import jovial
 import pytest
 
-from cluster import build_write, format_line, poll_until, wait_until
+from cluster import SESSION_INDEX, build_write, format_line, poll_until, wait_until
 
 ORDERS, LEDGER = "acme/orders", "billing/ledger"
 
@@ -105,6 +107,76 @@ def test_keep_later_keys_in_restore_of_tenant_into_restored_cluster(cluster, is_
     cluster.run_step("collection", "drop", ORDERS)
     restore = cluster.run_command("restore", backup, "--tenant", "acme")
     assert restore.require_success("already_exists").is_ok
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_restore_no_key_of_erased_tenant(cluster, has_successor):
+    def is_listed():
+        return any(it["name"] == "billing" for it in cluster.run_step("tenant", "list").lines)
+
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    cluster.call_step("commit", idempotency_key="billing/key", writes=[build_write(ORDERS)])
+    backup = take_backup(cluster, "backup")
+    cluster.run_step("tenant", "drop", "billing")
+    wait_until("the erasure", lambda: not is_listed())
+    if has_successor:
+        cluster.run_step("collection", "create", LEDGER)
+    cluster.run_step("restore", backup, "--collection", ORDERS, "--as", "acme/copy")
+    assert is_listed() == has_successor
+    assert cluster.run_command("read", "billing/_idempotency").error == "not_found"
+
+
+def test_keep_keys_in_full_restore_after_copy_of_one_table(cluster):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS)
+    commit = build_keyed_commit("first", ORDERS)
+    cluster.call_step("commit", **commit)
+    backup = take_backup(cluster, "backup")
+    cluster.run_step("collection", "drop", ORDERS, "acme/_idempotency")
+    cluster.run_step("restore", backup, "--collection", ORDERS, "--as", "acme/copy")
+    assert cluster.call_session("get-outcome", idempotency_key="acme/first").error == "compacted"
+    cluster.run_step("restore", backup)
+    assert cluster.call_session("commit", **commit).body.get("is_duplicate")
+    assert count_rows(cluster, ORDERS) == {"first": 1}
+
+
+EMPTY_TABLE_ISSUE = pytest.mark.known_issue("two restores count as one if the later loads no rows")
+
+
+@pytest.mark.parametrize("kind", ["source", pytest.param("table", marks=EMPTY_TABLE_ISSUE)])
+def test_cover_time_between_restores_in_backup_outage(cluster, is_control, kind):
+    def save_through(timestamp):
+        name = f"backup{timestamp}"
+        cluster.start_process(name, "--json", "backup", location, "--continuous")
+
+        def is_covered():
+            uppers = re.findall(r'"upper": ?(\d+)', cluster.read_log(name))
+            return any(int(upper) > timestamp for upper in uppers)
+
+        wait_until("an upper", is_covered)
+        cluster.stop_process(name)
+
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS)
+    cluster.run_step("collection", "create", "acme/other", "--kind", kind)
+    if kind == "source":
+        cluster.start_session()
+        address = cluster.get_address(SESSION_INDEX)
+        with jovial.Client(address) as client, client.open_lease("loader") as lease:
+            lease.open_writer("acme/other").append([("k", "", 1)], 10)
+    timestamp = cluster.upsert_rows(ORDERS)
+    backup, location = take_backup(cluster, "backup"), cluster.directory / "continuous"
+    save_through(timestamp)
+    cluster.run_step("restore", backup, "--collection", ORDERS, "--as", "acme/first")
+    timestamp = cluster.upsert_rows(ORDERS)
+    name = ORDERS if is_control else "acme/other"
+    cluster.run_step("restore", backup, "--collection", name, "--as", "acme/second")
+    save_through(cluster.upsert_rows(ORDERS))
+    options = ["--tenant", "acme", "--as", "copy", "--at", timestamp]
+    assert cluster.run_command("restore", location, *options).is_ok
 
 
 def test_refuse_restored_stream_on_recreated_table(cluster, is_control):

@@ -166,13 +166,24 @@ fn refuse_to_skip_imported_rows_that_later_writes_have_undone() {
     assert!(import(&updates, "").expect_error("compacted").contains("has retracted"));
     import(&updates, "again").expect_success();
     assert_eq!(cluster.read_keys("t/a"), ["b", "d"]);
+
+    // The import itself leaves one of two copies, which is no later write.
+    import(&[("e", 2)], "").expect_success();
+    for expected_count in [0, 1] {
+        assert_eq!(
+            import(&[("e", -1)], "").expect_success()[0]["skipped_row_count"],
+            expected_count
+        );
+    }
+    assert_eq!(cluster.read_keys("t/a"), ["b", "d", "e"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn apply_no_saved_key_again_after_a_restore_that_loads_no_table_of_keys() {
     let mut cluster = TestCluster::start(1);
     let backup = cluster.directory().join("backup").display().to_string();
-    cluster.run(&["collection", "create", "acme/orders", "acme/items"]);
+    // Only a collection shows that `other` is still the saved tenant.
+    cluster.run(&["collection", "create", "acme/orders", "acme/items", "other/ledger"]);
     let address = cluster.allocate_address().unwrap();
     let _process = cluster.spawn(&["session", "--listen", &address]);
     wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());

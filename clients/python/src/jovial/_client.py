@@ -379,6 +379,7 @@ class Client:
             freshness=f"FRESHNESS_{freshness.upper()}",
             ttl_ms=ttl_ms,
             history_versions=get_history_versions(timestamp),
+            requires_history_versions=True,
         )
         return advance_savepoint(self._connection, request)
 

@@ -234,6 +234,10 @@ class Lease:
                     request, control.CampaignResponse, remaining_secs, is_repeatable=False
                 )
                 break
+            except FencedError:
+                # A session that shuts down would not answer `close`.
+                route._mark_ended()
+                raise
             except TRANSIENT_ERRORS as error:
                 if deadline is not None and time.monotonic() >= deadline:
                     raise assume_no_effect(error) from None
@@ -297,6 +301,7 @@ class Lease:
             lease=self._route.lease_handle,
             sinces=sinces,
             history_versions=_collect_history_versions(sinces),
+            requires_history_versions=True,
         )
         self._route.change_holds(request, control.DowngradeHoldsResponse)
 

@@ -375,6 +375,11 @@ impl CommitRecord {
         }
     }
 
+    /// Returns whether this is the commit of `live`, without the mark that an earlier restore gave that.
+    pub fn reinstates(&self, live: &Self) -> bool {
+        live.is_superseded && !self.is_superseded && self.written_at == live.written_at
+    }
+
     fn get_timestamp(&self) -> Timestamp {
         self.committed_at.unwrap_or(self.written_at)
     }

@@ -23,7 +23,7 @@ use crate::archive::{Backup, CollectionRecord};
 use crate::checksum::Contents;
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
-use crate::skipped_rows::SkippedRows;
+use crate::skipped_rows::{SkippedRows, has_surplus_copy};
 
 /// Has one row for each import, whose value is the number of rows that are done. The key is
 /// `TABLE_ID@TAG/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`. Unlike the checksum, the hash depends on the
@@ -114,7 +114,9 @@ pub async fn import_file(
             let new_rows: Rows = rows.iter().skip((first_row - end_row) as usize).collect();
             end_row += rows.iter().count() as u64;
             if !new_rows.is_empty() {
-                let commit = async || import.commit_batch(&new_rows, first_row, end_row).await;
+                let leaves_copy = has_surplus_copy(client, table, &new_rows).await?;
+                let commit =
+                    async || import.commit_batch(&new_rows, first_row, end_row, leaves_copy).await;
                 timestamp = retry_overloaded(commit).await?;
                 (first_row, has_changed) = (end_row, true);
             }
@@ -552,7 +554,8 @@ impl Import<'_> {
             };
             rows.iter().take(remaining_count).try_for_each(|row| skipped.add_row(row))?;
         }
-        skipped.check_table(client, self.table, timestamp).await?;
+        let checks_retractions = progress.rows(4).next().is_none();
+        skipped.check_table(client, self.table, timestamp, checks_retractions).await?;
         Ok((timestamp, row_count))
     }
 
@@ -561,9 +564,16 @@ impl Import<'_> {
         self.tag.build_key(self.table.id(), self.file.contents.checksum)
     }
 
+    /// Returns the key of an import of no file, which declares that a retraction of these rows has left a
+    /// copy. A retracted row in the table then proves no later write.
+    fn build_surplus_key(&self) -> String {
+        let import_id = format!("{:032}/{:064}/0/surplus/{}", 0, 0, self.file.contents.checksum);
+        self.tag.build_key(self.table.id(), import_id)
+    }
+
     /// Returns the imports of these rows, the restored and the original legacy key of this import,
-    /// and the marker row.
-    fn list_progress_targets(&self) -> [ReadTarget; 4] {
+    /// the marker row, and the surplus key.
+    fn list_progress_targets(&self) -> [ReadTarget; 5] {
         let prefix = self.get_key_prefix();
         // `0` is the byte after `/`.
         let range = KeyRange::new(format!("{prefix}/"), format!("{prefix}0"));
@@ -574,6 +584,7 @@ impl Import<'_> {
             build_target(self.tag.build_key(table, &legacy_id)),
             build_target(format!("{table}/{legacy_id}")),
             build_target(self.tag.build_marker_key()),
+            build_target(self.build_surplus_key()),
         ]
     }
 
@@ -609,12 +620,14 @@ impl Import<'_> {
         })
     }
 
-    /// Commits `rows`, which are those from `first_row` up to `end_row` of the file.
+    /// Commits `rows`, which are those from `first_row` up to `end_row` of the file, and with
+    /// `leaves_copy` the surplus key.
     async fn commit_batch(
         &self,
         rows: &Rows,
         first_row: u64,
         end_row: u64,
+        leaves_copy: bool,
     ) -> jovial_client::Result<Timestamp> {
         let (targets, InspectedFile { contents, hash, .. }) =
             (self.list_progress_targets(), self.file);
@@ -630,6 +643,14 @@ impl Import<'_> {
                 return Err(Error::new(ErrorKind::Conflict, message));
             }
             replace_progress(snapshot, transaction, self.progress_table, key.as_bytes(), end_row)?;
+            if leaves_copy && snapshot.rows(4).next().is_none() {
+                transaction.write(
+                    self.progress_table,
+                    self.build_surplus_key().as_bytes(),
+                    b"1",
+                    1,
+                );
+            }
             transaction.write_rows(self.table, rows);
             Ok(())
         });

@@ -11,7 +11,7 @@ use jovial_client::{Collection, CollectionDescription, CollectionId, CollectionK
 pub(crate) struct RestoredCollection {
     id: CollectionId,
     pub published_at: Timestamp,
-    /// The timestamp of a write that loaded it, or `MIN` if none is known.
+    /// A timestamp at which it was being loaded, or `MIN` if none is known.
     loaded_at: Timestamp,
 }
 
@@ -31,7 +31,9 @@ impl RestoredCollection {
             }
             CollectionKind::Source => {
                 let is_published = it.unversioned_since == published_at && it.is_replacement;
-                (is_published && !it.is_derived, None)
+                // Its updates have the backup's times, but its generations count from its hidden creation.
+                let created_at = it.writer.map(|(generation, _)| Timestamp(generation));
+                (is_published && !it.is_derived, created_at.filter(|time| *time < published_at))
             }
         };
         let (id, loaded_at) = (collection.id(), loaded_at.unwrap_or_default());

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use jovial_client::{
-    Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Row, TenantState, Timestamp,
+    Client, Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Row, Timestamp,
 };
 use serde_json::Value;
 
@@ -15,6 +15,7 @@ use crate::idempotency::{
     is_saved_key_table, set_field,
 };
 use crate::load::retry_overloaded;
+use crate::publication::RestoredCollection;
 
 /// The tables of keys that a restore of one tenant or collection leaves out.
 #[derive(Debug, Default)]
@@ -79,12 +80,10 @@ pub(crate) async fn add_saved_keys(
         HashSet::<_>::from_iter(tables.clone().map(|it| saved_name.as_ref().unwrap_or(&it.name)));
     let ids = HashSet::<_>::from_iter(tables.filter_map(|it| Some(it.origin?.id)));
     let Some(tenant) = names.iter().next().map(|name| get_tenant(name)) else { return Ok(()) };
-    let tenants = if omitted.is_empty() { Vec::new() } else { client.list_tenants().await? };
-    let dropped = tenants.iter().map(|it| &it.entry).filter(|it| it.state != TenantState::Active);
-    let dropped = HashSet::<_>::from_iter(dropped.map(|it| &*it.name));
-    for record in omitted.iter().filter(|it| !dropped.contains(get_tenant(&it.name))) {
+    for record in omitted {
+        let key_tenant = get_tenant(&record.name);
         let has_written = |saved: &CommitRecord| {
-            let commit = saved.to_keyed_commit(get_tenant(&record.name));
+            let commit = saved.to_keyed_commit(key_tenant);
             // A record of release 0.5.0 or earlier stands for all tables of its tenant.
             (commit.names.is_none() && commit.tenant == tenant)
                 || commit.list_names().iter().any(|name| names.contains(name))
@@ -94,7 +93,9 @@ pub(crate) async fn add_saved_keys(
             decode_commit(row.value).filter(has_written)?;
             set_field(row.value, SUPERSEDED_FIELD, true.into())
         };
-        if is_complete(record).await? {
+        if is_complete(record).await?
+            || (key_tenant != tenant && !is_saved_tenant(client, backup, key_tenant).await?)
+        {
             continue;
         }
         // A damaged table of keys must not make the tables of every tenant unrestorable.
@@ -104,6 +105,28 @@ pub(crate) async fn add_saved_keys(
         }
     }
     Ok(())
+}
+
+/// Returns whether `tenant` has a collection that precedes `backup` in its cluster, or that was restored.
+/// Any other tenant may have been erased since, or may be a new one of that name, which inherits no key.
+async fn is_saved_tenant(client: &Client, backup: &Backup, tenant: &str) -> Result<bool> {
+    let is_same_cluster = backup.manifest.cluster_id == Some(client.get_cluster_id());
+    let collections = match client.list_collections(Some(tenant)).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    for collection in collections {
+        let description = match client.describe_collection(&collection).await {
+            Err(error) if error.kind == ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        if (is_same_cluster && description.created_at <= backup.manifest.timestamp)
+            || RestoredCollection::new(&collection, &description).is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Gives the live table of `record` each saved row for which `convert_row` returns a value. It creates that table
@@ -132,13 +155,16 @@ async fn copy_keys(
     Ok(())
 }
 
-/// Inserts those of `rows` whose key `table` lacks. A commit also replaces an abort record.
+/// Inserts those of `rows` whose key `table` lacks, or has with a record that they replace.
 async fn insert_keys(lease: &Lease, table: &Collection, rows: &[(&[u8], Vec<u8>)]) -> Result<()> {
     let targets = Vec::from_iter(rows.iter().map(|(key, _)| ReadTarget::key(table, key)));
     let insert = lease.read_then_write(&targets, |snapshot, transaction| {
         for (index, (key, value)) in rows.iter().enumerate() {
-            let is_replaced =
-                |row: Row<'_>| decode_commit(row.value).is_none() && decode_commit(value).is_some();
+            let saved = decode_commit(value);
+            let is_replaced = |row: Row<'_>| {
+                let live = decode_commit(row.value);
+                saved.as_ref().is_some_and(|saved| live.is_none_or(|live| saved.reinstates(&live)))
+            };
             if snapshot.rows(index).all(is_replaced) {
                 for row in snapshot.rows(index) {
                     transaction.write(table, key, row.value, row.diff.wrapping_neg());

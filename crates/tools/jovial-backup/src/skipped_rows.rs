@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use jovial_client::{
-    Client, Collection, Error, ErrorKind, QueryOptions, ReadTarget, ReadTime, Row, Timestamp,
+    Client, Collection, Error, ErrorKind, QueryOptions, ReadTarget, ReadTime, Row, Rows, Timestamp,
 };
 
 use crate::load::retry_overloaded;
@@ -43,12 +43,13 @@ impl SkippedRows {
     }
 
     /// Fails with `Compacted` unless, at the held `timestamp`, `table` has every row that the lines
-    /// insert, with at least their net count, and none that they retract.
+    /// insert, with at least their net count, and, if `checks_retractions`, none that they retract.
     pub async fn check_table(
         self,
         client: &Client,
         table: &Collection,
         timestamp: Timestamp,
+        checks_retractions: bool,
     ) -> Result<()> {
         let mut entries = self.sorter.finish();
         loop {
@@ -64,12 +65,15 @@ impl SkippedRows {
             if expected.is_empty() {
                 return Ok(());
             }
-            let read = async || read_counts(client, table, timestamp, &expected).await;
+            let read =
+                async || read_counts(client, table, ReadTime::At(timestamp), &expected).await;
             let actual = retry_overloaded(read).await?;
             for (((key, _), &net_count), count) in expected.iter().zip(actual) {
                 let problem = match net_count > 0 {
                     true if count < net_count => "lacks a row that this import has added",
-                    false if count > 0 => "has a row that this import has retracted",
+                    false if count > 0 && checks_retractions => {
+                        "has a row that this import has retracted"
+                    }
                     _ => continue,
                 };
                 let message = format!(
@@ -86,11 +90,35 @@ impl SkippedRows {
     }
 }
 
-/// Returns the count that `table` has at `timestamp` of each of `rows`, in their order.
+/// Returns whether `table` would keep a copy of a row that `rows` retract.
+pub(crate) async fn has_surplus_copy(
+    client: &Client,
+    table: &Collection,
+    rows: &Rows,
+) -> jovial_client::Result<bool> {
+    let mut retractions = NetCounts::new();
+    for Row { key, value, diff } in rows.iter().filter(|row| row.diff < 0) {
+        *retractions.entry((key.to_vec(), value.to_vec())).or_default() += i128::from(diff);
+    }
+    let mut retractions = retractions.into_iter();
+    loop {
+        let batch = NetCounts::from_iter(retractions.by_ref().take(MAX_BATCH_KEYS));
+        if batch.is_empty() {
+            return Ok(false);
+        }
+        let read = async || read_counts(client, table, ReadTime::Latest, &batch).await;
+        let counts = retry_overloaded(read).await?;
+        if batch.values().zip(counts).any(|(diff, count)| count + diff > 0) {
+            return Ok(true);
+        }
+    }
+}
+
+/// Returns the count that `table` has at `time` of each of `rows`, in their order.
 async fn read_counts(
     client: &Client,
     table: &Collection,
-    timestamp: Timestamp,
+    time: ReadTime,
     rows: &NetCounts,
 ) -> jovial_client::Result<Vec<i128>> {
     let keys = BTreeSet::from_iter(rows.keys().map(|(key, _)| key));
@@ -98,7 +126,7 @@ async fn read_counts(
     let indexes = rows.keys().map(|(key, value)| (&key[..], &value[..])).zip(0..);
     let (indexes, mut counts) = (BTreeMap::<_, usize>::from_iter(indexes), vec![0; rows.len()]);
     let options = QueryOptions { can_split_counts: true, ..QueryOptions::default() };
-    let mut scan = client.scan_with(&targets, ReadTime::At(timestamp), options).await?;
+    let mut scan = client.scan_with(&targets, time, options).await?;
     while let Some(chunk) = scan.next_chunk().await? {
         for row in chunk.rows.iter() {
             if let Some(&index) = indexes.get(&(row.key, row.value)) {

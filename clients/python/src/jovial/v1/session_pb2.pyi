@@ -522,7 +522,7 @@ class CreateSavepointRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class AdvanceSavepointRequest(_message.Message):
-    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run", "history_versions", "advance_id")
+    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run", "history_versions", "advance_id", "requires_history_versions")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -537,6 +537,7 @@ class AdvanceSavepointRequest(_message.Message):
     IS_DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     ADVANCE_ID_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     name: str
     timestamp: int
     freshness: Freshness
@@ -544,7 +545,8 @@ class AdvanceSavepointRequest(_message.Message):
     is_dry_run: bool
     history_versions: _containers.ScalarMap[str, int]
     advance_id: str
-    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., advance_id: _Optional[str] = ...) -> None: ...
+    requires_history_versions: bool
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., advance_id: _Optional[str] = ..., requires_history_versions: _Optional[bool] = ...) -> None: ...
 
 class GetSavepointRequest(_message.Message):
     __slots__ = ("name",)

@@ -37,7 +37,15 @@ impl Session {
     ) -> Result<api::Savepoint> {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
-        let api::AdvanceSavepointRequest { name, history_versions, .. } = request;
+        let api::AdvanceSavepointRequest { name, mut history_versions, .. } = request;
+        // Without the flag, a timestamp that has no version is one of the history that is held.
+        if request.timestamp.is_some()
+            && history_versions.is_empty()
+            && !request.requires_history_versions
+        {
+            let savepoint = self.client.get_savepoint(&name).await?;
+            history_versions = list_history_versions(&savepoint.collections);
+        }
         if request.is_dry_run {
             let plan = self.client.plan_savepoint_advance(&name, time, &history_versions);
             let (savepoint, _) = plan.await.map_err(translate_fenced)?;

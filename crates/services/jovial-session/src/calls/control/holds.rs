@@ -42,6 +42,7 @@ struct HeldName {
 struct SourceHistory {
     version: u64,
     is_replacement: bool,
+    unversioned_since: Timestamp,
 }
 
 struct HoldGroup {
@@ -52,6 +53,12 @@ struct HoldGroup {
 }
 
 impl SourceHistory {
+    /// Raises an `at_least` bound that came without a version to the first timestamp that needs none,
+    /// unless it is an offset.
+    fn raise_unversioned_bound(self, bound: Timestamp) -> Timestamp {
+        if bound < Timestamp::TIMELINE_START { bound } else { bound.max(self.unversioned_since) }
+    }
+
     fn check_version(self, source: &Collection, version: Option<u64>) -> Result<()> {
         let Some(version) = version.filter(|it| *it != self.version) else { return Ok(()) };
         let message = format!("source {source} has another history: history_version={version}");
@@ -118,9 +125,16 @@ impl Session {
         let collections = self.resolve_current_collections(caller, &names).await?;
         let collections = apply_history_versions(collections, history_versions);
         let histories = self.fetch_source_histories(&collections).await?;
+        let convert_bound = |name: &str, since: u64| match histories.get(name) {
+            Some(history) if *at_least && !history_versions.contains_key(name) => {
+                history.raise_unversioned_bound(Timestamp(since))
+            }
+            _ => Timestamp(since),
+        };
         // The response has the version, so an offset that came without one would get it by default.
         if *at_least {
-            let bounds = collections.iter().zip(sinces.values().copied().map(Timestamp));
+            let bounds =
+                collections.iter().zip(sinces.iter().map(|(name, it)| convert_bound(name, *it)));
             let unversioned = bounds.filter(|(it, _)| !history_versions.contains_key(it.name()));
             self.client.check_unversioned_bounds(&Vec::from_iter(unversioned)).await?;
         }
@@ -142,7 +156,8 @@ impl Session {
                 }
             };
             let held_since = set.groups[group_index].hold.get_since(&collection);
-            let since = Timestamp(*since).max(held_since.filter(|_| *at_least).unwrap_or_default());
+            let since = convert_bound(name, *since)
+                .max(held_since.filter(|_| *at_least).unwrap_or_default());
             let history = histories.get(collection.name()).copied();
             additions[group_index].push((
                 name,
@@ -180,9 +195,11 @@ impl Session {
         let sources = Vec::from_iter(sources.cloned());
         let descriptions = self.client.describe_collections(&sources).await?;
         let histories = sources.iter().zip(descriptions).map(|(source, description)| {
-            let (version, is_replacement) =
-                (description.history_version, description.is_replacement);
-            let history = SourceHistory { version, is_replacement };
+            let history = SourceHistory {
+                version: description.history_version,
+                is_replacement: description.is_replacement,
+                unversioned_since: description.unversioned_since,
+            };
             history.check_version(source, source.history_version())?;
             Ok((source.name().to_owned(), history))
         });
@@ -203,7 +220,7 @@ impl Session {
             };
             let version = request.history_versions.get(name).copied();
             history.check_version(collection, version)?;
-            if version.is_none() && history.is_replacement {
+            if version.is_none() && history.is_replacement && request.requires_history_versions {
                 ambiguous.push((collection, Timestamp(*since)));
             }
         }

@@ -143,10 +143,11 @@ impl Session {
         if let Some(entry) = self.leases.get_handle(caller, request.lease) {
             let close = entry.close_in_background();
             let end = tokio::time::timeout(self.client.timeout(), entry.lease.wait_until_ended());
-            if self.shutdown.run_until_cancelled(end).await.is_none_or(|it| it.is_err()) {
+            self.shutdown.run_until_cancelled(end).await;
+            wait_for_close(close).await;
+            if !entry.lease.has_ended() {
                 return Err(describe_closing_lease(ErrorKind::Indeterminate, request.lease));
             }
-            let _ = tokio::time::timeout(CLOSE_TIMEOUT, OptionFuture::from(close)).await;
             self.leases.remove_handle(caller, request.lease);
         }
         Ok(api::CloseLeaseResponse {})
@@ -178,13 +179,16 @@ impl Session {
         request: api::CampaignRequest,
     ) -> Result<api::CampaignResponse> {
         caller.authorize_election(&request.role)?;
-        let CallerLease { lease, duration, .. } = &*self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease)?;
+        let CallerLease { lease, duration, .. } = &*entry;
         let (election, permit) =
             (lease.open_election(&request.role), self.leases.reserve_handle(caller)?);
-        let victory = self.shutdown.run_until_cancelled(election.campaign()).await;
-        let leadership = victory
-            .ok_or_else(|| describe_closing_lease(ErrorKind::Unavailable, request.lease))?
-            .map_err(|error| translate_closed(error, lease, request.lease))?;
+        let Some(victory) = self.shutdown.run_until_cancelled(election.campaign()).await else {
+            // Only this response can tell the caller that it need not wait for the lease's expiry.
+            wait_for_close(entry.close_in_background()).await;
+            return Err(describe_closed_lease(lease, request.lease));
+        };
+        let leadership = victory.map_err(|error| translate_closed(error, lease, request.lease))?;
         let child = Lease::clone(&leadership);
         Ok(api::CampaignResponse {
             lease_id: leadership.id().0,
@@ -223,6 +227,11 @@ impl Session {
         };
         Ok(WriteLease { lease, handle })
     }
+}
+
+/// Waits up to [`CLOSE_TIMEOUT`] for the task of [`CallerLease::close_in_background`].
+async fn wait_for_close(task: Option<JoinHandle<()>>) {
+    let _ = tokio::time::timeout(CLOSE_TIMEOUT, OptionFuture::from(task)).await;
 }
 
 /// The library reports the use of a closed lease as `invalid`, but a caller need not have closed it.
