@@ -42,6 +42,10 @@ const DRAIN_CHECK_COUNT: u32 = 8;
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(125);
 /// The longest wait of a deferrable request for another write.
 const MAX_DEFERRAL: Duration = Duration::from_millis(50);
+/// The longest that a store under pressure then delays it and its reply.
+const MAX_STORE_DEFERRAL: Duration = Duration::from_millis(100);
+/// A connection with this many pending requests fills its own packets, so further ones spread over the gateways.
+const MAX_SHARING_REQUEST_COUNT: usize = 8;
 /// Above this, callers wait for the socket before they queue a request.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
@@ -306,12 +310,14 @@ impl Link {
         self.request_probe(ProbeKind::Service);
     }
 
-    /// Returns how late a reply may be before it is a reason to check the node's service.
+    /// Returns how late the reply to the latest request may be before it is a reason to check the node's service.
     pub fn get_reply_timeout(&self) -> Duration {
         let state = self.shared.state.lock();
         let timeout = state.session.as_ref().map(|session| session.service_checks.get_timeout());
-        2 * (timeout.unwrap_or(MIN_SERVICE_TIMEOUT)
-            + state.round_trips.get_minimum().unwrap_or_default())
+        let is_deferred = |it: &Session| it.prompt_count == 0 && it.deferrable_count > 0;
+        let round_trip = state.round_trips.get_minimum().unwrap_or_default();
+        2 * (timeout.unwrap_or(MIN_SERVICE_TIMEOUT) + round_trip)
+            + MAX_STORE_DEFERRAL * u32::from(state.session.as_ref().is_some_and(is_deferred))
     }
 
     /// The requests to a failed node return their credits, which their copies need.
@@ -341,6 +347,14 @@ impl Link {
     /// Returns whether the node is connected, responsive and not suspected.
     pub fn is_usable(&self) -> bool {
         self.get_status().is_responsive() && *self.shared.suspicion.borrow() == Suspicion::None
+    }
+
+    /// Returns whether a request costs fewer packets here than on a quiet connection. Frames carry its TCP
+    /// acknowledgement, and end each silence that would cause a ping.
+    pub fn can_share_packets(&self) -> bool {
+        self.shared.state.lock().session.as_ref().is_some_and(|session| {
+            !session.subscriptions.is_empty() && session.prompt_count < MAX_SHARING_REQUEST_COUNT
+        })
     }
 
     pub fn is_connected(&self) -> bool {

@@ -18,13 +18,16 @@ pub const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(5);
 pub struct ReadDestination {
     partition: GroupId,
     needs_floor: bool,
+    /// It is neither a scan nor a listen.
+    is_short: bool,
     spread_key: SpreadKey,
 }
 
 impl ReadDestination {
     pub fn new(read: &ReadRequest) -> Self {
         let spread_key = SpreadKey::new(&read.query);
-        Self { partition: read.partition, needs_floor: read.needs_floor(), spread_key }
+        let is_short = !read.query.is_scan() && read.query.updates_after.is_none();
+        Self { partition: read.partition, needs_floor: read.needs_floor(), is_short, spread_key }
     }
 }
 
@@ -83,12 +86,18 @@ impl ReplicaPolicy {
 }
 
 impl ReplicaRanking {
-    /// Lower is better.
-    pub fn get_rank(&self, topology: &Topology, node: NodeId) -> (u32, u64) {
+    /// Lower is better. Among nodes that only forward it, a short read prefers one that `can_share_packets`.
+    pub fn get_rank(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        can_share_packets: impl FnOnce() -> bool,
+    ) -> (u32, u64) {
         let hot = topology.get_group(self.read.partition).filter(|it| !it.read_replicas.is_empty());
         let role_cost = match (hot, get_role(topology, self.read.partition, node)) {
             (Some(hot), _) if hot.iter_read_nodes().any(|it| it == node) => 0,
             (Some(_), Role::Leader) => 3,
+            (_, Role::None) if self.read.is_short && can_share_packets() => return (2, 0),
             (_, Role::None) => 2,
             (_, role) => u32::from(self.preferred_role.is_some_and(|preferred| preferred != role)),
         };
@@ -139,7 +148,9 @@ mod tests {
             (ReplicaPolicy { is_distant, ..ReplicaPolicy::new(1) }, Instant::now());
         let choose_node = |index| {
             let ranking = policy.rank_replicas(start + interval * index, build_read(time, index));
-            (0..6).min_by_key(|node| ranking.get_rank(&build_topology(), NodeId(*node))).unwrap()
+            (0..6)
+                .min_by_key(|node| ranking.get_rank(&build_topology(), NodeId(*node), || true))
+                .unwrap()
         };
         Vec::from_iter(BTreeSet::from_iter((0..50).map(choose_node)))
     }
@@ -150,6 +161,23 @@ mod tests {
         assert_eq!(list_chosen_nodes(false, ReadTime::Latest, HOT_READ_INTERVAL), [0]);
         assert_eq!(list_chosen_nodes(false, ReadTime::Latest, HOT_READ_INTERVAL / 2), [0, 1, 2]);
         assert_eq!(list_chosen_nodes(true, ReadTime::Latest, HOT_READ_INTERVAL), [1, 2]);
+    }
+
+    #[test]
+    fn forward_only_short_reads_through_the_gateway_that_shares_packets() {
+        let list_gateways = |is_short, gateways: &[u32]| {
+            let choose_node = |collection| {
+                let read = ReadDestination { is_short, ..build_read(HISTORICAL, collection) };
+                let ranking = ReplicaPolicy::new(1).rank_replicas(Instant::now(), read);
+                let get_rank =
+                    |it: &u32| ranking.get_rank(&build_topology(), NodeId(*it), || *it == 4);
+                gateways.iter().copied().min_by_key(get_rank).unwrap()
+            };
+            Vec::from_iter(BTreeSet::from_iter((0..50).map(choose_node)))
+        };
+        assert_eq!(list_gateways(true, &[3, 4, 5]), [4]);
+        assert_eq!(list_gateways(true, &[2, 4, 5]), [2]);
+        assert_eq!(list_gateways(false, &[3, 4, 5]), [3, 4, 5]);
     }
 
     #[test]

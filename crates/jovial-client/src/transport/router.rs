@@ -264,7 +264,13 @@ impl Router {
             leader.and_then(|it| state.columns[state.topology.find_node_index(it)?]);
         let best = gateways.min_by_key(|gateway| {
             let (tier, rank) = match &ranking {
-                Some(ranking) => (gateway.tier, ranking.get_rank(&state.topology, gateway.node)),
+                Some(ranking) => {
+                    let can_share_packets = || gateway.link.can_share_packets();
+                    (
+                        gateway.tier,
+                        ranking.get_rank(&state.topology, gateway.node, can_share_packets),
+                    )
+                }
                 None => {
                     let (tier, cost) =
                         destination.get_cost(&state.topology, gateway.node, gateway.tier);
