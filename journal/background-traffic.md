@@ -25,8 +25,8 @@ Packets are from `ss` on one typical node, and CPU time from the profiles of 12.
 | Sessions | 16 | 640; 790 | 360 | 1.3 |
 | Workers, renewals and standbys | 266 | 850; 560 | 860 | 0.5 |
 
-A packet costs such a machine about 50 µs, so the 12,000 take about half of it. On the data thread, mirrors and frames took 88 millicores. A request took about 35 µs
-for its decoding, authorization, credits, forwarding, admission and reply, whatever it carried, and applying an advance about 1 µs on each replica.
+A packet costs such a machine about 50 µs, so the 12,000 take about half of it. On the data thread, mirrors and frames took 88 millicores. The mean request took about 35 µs
+for its decoding, authorization, credits, forwarding, admission and reply, and applying an advance about 1 µs on each replica.
 
 ## Changes
 
@@ -58,12 +58,25 @@ the rounds, and the second also the shared downgrades, the batched links and the
 
 So at that size the packets fell, and no change of CPU time or latency was shown. In two runs in turn at a higher load, a node's clients sent 707 requests a second without and 551 with the changes.
 
+On 48 machines, one run had all of those changes, the periodic pings and the columns, and this release's changes to reads, encoding and hops too. Its machines were others, on which unchanged functions took about 15% longer.
+
+| Steady phase | `eea7ce72` | After |
+|---|---|---|
+| Packets that the median node sent, per second | 6,940 | 5,730 |
+| Its admission and routing, millicores | 58 | 55 |
+| Of that, requests that gateways had forwarded | 12.6 | 9.9 |
+| Its mirrors and frames | 80 | 72 |
+| A client machine's calls for downgrades; its columns | 20; 39 | 4; under 1 |
+
+**Wrong guess: that the shared downgrade would save 34 millicores of a node.** That took each advance for a mean request. But the 184 of one controller arrived together, and found the CPU's cache warm.
+The saving is at most 15.
+
 ## Not built
 
 | Option | Why |
 |---|---|
 | An owner's frontier in its lease renewal | An exception must reach its partition before the frontier does. With 5 workers leaving each second, about a third of the partitions have one in each advance, by calculation, so most requests to leaders would remain |
-| One request for all advances of a writer | Its 28 partitions have 21 leaders, so the forwards remain, and it would save about 30 millicores. Every source would wait for the slowest leader, and so would its next append |
+| One request for all advances of a writer | Its 28 partitions have 21 leaders, so the forwards remain, and it would save under 30 millicores. Every source would wait for the slowest leader, and so would its next append |
 | A ping delay that follows the latency of replies | It would remove most pings, and 5% to 8% of the packets. But a loaded client would find a frozen gateway later, by about 50 ms |
 | Heartbeats from the gateway instead of pings | A silence must still end with a packet every 30 ms. An append of 96 ms takes 6 packets instead of 7, because the pings had carried the acknowledgements. Without either it takes 4 |
 | Paced frames less often under pressure | They are most of the frames' bytes, but 50 ms is promised |

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use jovial_net::{Purpose, Security, Transport, Welcome};
 use jovial_proto::control::{ControlResponse, NodeEntry, NodeState, Topology};
-use jovial_proto::data::{Attempt, DataRequest, DataResponse, TransactionPart};
+use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
 use jovial_proto::{LeaseToken, Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::limits::MAX_FRAME_BYTES;
 use jovial_types::{
@@ -21,6 +21,7 @@ use tokio::io::DuplexStream;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use super::suspicion::ProbeKind;
 use super::{Call, Connector, OverloadPolicy, Router};
 use crate::ClientConfig;
 use crate::retry::Effect;
@@ -280,4 +281,21 @@ async fn send_no_waiting_call_in_second_half_of_timeout() {
     assert!(
         results[sent_count..].iter().all(|it| *it == (Some(ErrorKind::Overloaded), timeout / 2))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_service_for_late_advance_only_after_its_deferral() {
+    for (latency_millis, expected) in [(250, false), (350, true)] {
+        let gateways = MockGateways { check_millis: (0, latency_millis), ..Default::default() };
+        let router = gateways.connect_router().await;
+        let Request::Data(DataRequest::Commit { attempt, .. }) = build_commit(1) else { panic!() };
+        let (partition, mutation) = (GroupId(2), Mutation::AdvanceSources(Vec::new()));
+        let mut request = Request::Data(DataRequest::Mutate { partition, attempt, mutation });
+        let call = Call::new(partition, Effect::Sequenced, Instant::now() + Duration::from_secs(9));
+        router.call(call, &mut request, |_| {}).await.unwrap();
+        let is_checking = router.list_gateways().iter().any(|gateway| {
+            gateway.link.get_status().probes.unwrap()[ProbeKind::Service as usize].is_pending
+        });
+        assert_eq!(is_checking, expected, "latency_millis={latency_millis}");
+    }
 }
