@@ -39,7 +39,7 @@ for its decoding, authorization, credits, forwarding, admission and reply, and a
 | A client with a watch forwards its short reads through the watch's gateway, unless another gateway has a replica | On a quiet connection a read took about six packets, with its ping and the acknowledgements. Frames carry those | Up to 360 packets a second, by calculation | Those reads no longer spread over three gateways, until eight are pending |
 | An advance counts as late only 100 ms after other calls | The slowest of a writer's 28 was usually late, and caused a check of its gateway | Up to 55 checks a second, of four packets each, by calculation | A writer that only advances leaves a gateway that answers pings but reaches no peer 100 ms later |
 | A ping for silence replaces the periodic one | | About 40 pings a second, by calculation | |
-| A client computes the columns once for each topology | It did so after each periodic ping | 37 of a client machine's 3,000 millicores, in the profile | |
+| A client computes the columns once for each topology | It did so after each periodic ping | 32 of a client machine's 3,000 millicores | |
 
 All mutations of the shared request have one attempt, since each partition records outcomes by itself. A mutation that is sent again alone keeps that attempt. With a new one,
 a late copy of the shared request could raise a hold that was released and acquired again meanwhile.
@@ -66,7 +66,7 @@ On 48 machines, one run had all of those changes, the periodic pings and the col
 | Its admission and routing, millicores | 58 | 55 |
 | Of that, requests that gateways had forwarded | 12.6 | 9.9 |
 | Its mirrors and frames | 80 | 72 |
-| A client machine's calls for downgrades; its columns | 20; 39 | 4; under 1 |
+| A client machine's calls for downgrades; its columns | 20; 39 | 4; 7 |
 
 **Wrong guess: that the shared downgrade would save 34 millicores of a node.** That took each advance for a mean request. But the 184 of one controller arrived together, and found the CPU's cache warm.
 The saving is at most 15.
