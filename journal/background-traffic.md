@@ -34,7 +34,7 @@ for its decoding, authorization, credits, forwarding, admission and reply, and a
 |---|---|---|---|
 | **One request has all downgrades of a hold set.** The gateway splits it by leader, and each leader by partition | The request was the cost, not the command | 1,460 requests of clients become 10, and their forwards about 400, by calculation | A mutation that fails is sent again only once all leaders have answered |
 | **Frontier updates and advances wait for a batch on links between nodes,** unless an urgent message leaves first | A node announced a commit to its whole column in nearly every round, and frames leave only in every second or third | 5% and 7% fewer packets between 12 nodes, see below | Under full pressure, up to two rounds until a commit is visible, on a link that has nothing else to send |
-| **Every wait of an advance follows the interval between rounds,** and is 0 without pressure | It saves only CPU time and packets | Not measured on an idle machine | |
+| **Every wait of an advance follows the interval between rounds,** and is 0 without pressure | It saves only CPU time and packets | On a quiet machine, the p99 of an append falls from 52 to under 8 ms, see below | |
 | The replies to a writer's advances gather for 48 ms under full pressure, not 32 | One packet of advances got about seven of replies, each with its acknowledgement | A third of those, by calculation | 8 ms for an advance |
 | A client with a watch forwards its short reads through the watch's gateway, unless another gateway has a replica | On a quiet connection a read took about six packets, with its ping and the acknowledgements. Frames carry those | Up to 360 packets a second, by calculation | Those reads no longer spread over three gateways, until eight are pending |
 | An advance counts as late only 100 ms after other calls | The slowest of a writer's 28 was usually late, and caused a check of its gateway | Up to 55 checks a second, of four packets each, by calculation | A writer that only advances leaves a gateway that answers pings but reaches no peer 100 ms later |
@@ -57,6 +57,19 @@ the rounds, and the second also the shared downgrades, the batched links and the
 | Visible p50, ms | 62, 58 | 54, 64 |
 
 So at that size the packets fell, and no change of CPU time or latency was shown. In two runs in turn at a higher load, a node's clients sent 707 requests a second without and 551 with the changes.
+
+A small `brief.toml` ran on 3 nodes with TLS: 60 workers, 1,800 sources and 1,000 table writes a second. `eea7ce72` and a build with this release's other changes too ran at the same time on the same 6 cores.
+Each setting ran three times. Compilers disturbed the runs in brackets, so the nodes were under pressure.
+
+| Milliseconds | Before | After |
+|---|---|---|
+| Loopback with only explicit holds: any append, p50 | 2.8, 3.6 (21) | 2.1, 2.5 (18) |
+| Its p99 | 52, 53 (73) | 4.4, 7.3 (75) |
+| Commit p99 | 4.0, 5.9 (57) | 4.0, 5.6 (51) |
+| Zones 20 ms apart: any append, p50 | 33 (36, 45) | 23 (28, 45) |
+| An append with rows, p99 | 56 (78, 89) | 53 (71, 85) |
+
+**Between zones that p99 is still 2.6 round trips, not 2.3.** The full `brief.toml` was not run here.
 
 On 48 machines, one run had all of those changes, the periodic pings and the columns, and this release's changes to reads, encoding and hops too. Its machines were others, on which unchanged functions took about 15% longer.
 
