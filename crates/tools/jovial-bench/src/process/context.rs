@@ -89,6 +89,11 @@ impl Context {
         &self.settings.workload
     }
 
+    /// Returns the deadline of an operation that starts now.
+    pub fn get_deadline(&self) -> tokio::time::Instant {
+        tokio::time::Instant::now() + self.workload().get_timeout()
+    }
+
     pub fn now(&self) -> Micros {
         self.settings.clock.now()
     }

@@ -233,9 +233,10 @@ impl Controller {
 
     async fn write_under_epoch(&self, leadership: &Leadership) -> Result<Timestamp, Error> {
         let writes = [(self.own_table, self.rows.lock().draw_insertions(Bounds(1, 1)))];
-        let commit =
-            || commit_blind(self.context, &self.collections, (**leadership).clone(), &writes);
-        retry_overloaded(self.context, commit).await
+        let commit = |timeout| {
+            commit_blind(self.context, &self.collections, leadership.with_timeout(timeout), &writes)
+        };
+        retry_overloaded(self.context.workload(), self.context.get_deadline(), commit).await
     }
 
     /// Sends a write and a hold change under an epoch that has ended, as a process would that has

@@ -42,15 +42,17 @@ pub async fn wait_for_lease(context: &Context) -> Lease {
 }
 
 /// Calls `call` under the process's lease, and again under the next one if that lease has ended.
+/// The lease's timeout is the time until `deadline`.
 pub async fn call_with_lease<T, F: Future<Output = Result<T, Error>>>(
     context: &Context,
+    deadline: tokio::time::Instant,
     mut call: impl FnMut(Lease) -> F,
 ) -> Result<T, Error> {
-    let deadline = tokio::time::Instant::now() + context.workload().get_timeout();
     loop {
         let lease = tokio::time::timeout_at(deadline, wait_for_lease(context)).await;
         let lease = lease.map_err(|_| Error::new(ErrorKind::Unavailable, "no lease was opened"))?;
-        match retry_overloaded(context, || call(lease.clone())).await {
+        let attempt = |timeout| call(lease.with_timeout(timeout));
+        match retry_overloaded(context.workload(), deadline, attempt).await {
             Err(error) if error.kind == ErrorKind::Fenced && has_ended(&lease) => {}
             result => return result,
         }

@@ -16,18 +16,19 @@ mod transaction;
 mod worker;
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use jovial_client::{Client, ClientConfig, ErrorKind};
 use nix::time::{ClockId, clock_gettime};
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use self::context::Context;
 use crate::measurement::Measurement;
 use crate::protocol::{Assignment, MessageReader, MessageWriter, Notice, Stage, split_stream};
-use crate::workload::Role;
+use crate::workload::{Role, Workload};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -103,20 +104,22 @@ async fn send_notices(
     }
 }
 
-/// Repeats `call` while it is refused as `overloaded`, if the workload allows, until the deadline.
+/// Repeats `call` while it is refused as `overloaded`, if the workload allows, until `deadline`. Each
+/// call gets the time that remains as its timeout.
 async fn retry_overloaded<T, F: Future<Output = jovial_client::Result<T>>>(
-    context: &Context,
-    mut call: impl FnMut() -> F,
+    workload: &Workload,
+    deadline: Instant,
+    mut call: impl FnMut(Duration) -> F,
 ) -> jovial_client::Result<T> {
-    let (workload, start_instant) = (context.workload(), Instant::now());
+    let start_instant = Instant::now();
     loop {
-        match call().await {
+        match call(deadline - Instant::now()).await {
             Err(error) if error.kind == ErrorKind::Overloaded && workload.retry_overloaded => {
                 // The delay grows with the wait so far, so that retries cannot multiply the load.
                 let delay =
                     error.retry_after.unwrap_or(RETRY_INTERVAL).max(start_instant.elapsed() / 8);
                 let delay = delay.mul_f64(rand::random_range(1.0..2.0));
-                if start_instant.elapsed() + delay >= workload.get_timeout() {
+                if Instant::now() + delay >= deadline {
                     return Err(error);
                 }
                 tokio::time::sleep(delay).await;
@@ -140,4 +143,20 @@ pub async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T
             result => return result,
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_repeated_calls_at_deadline_of_operation() {
+    let workload = Workload::default();
+    let (deadline, mut call_count) = (Instant::now() + workload.get_timeout(), 0);
+    let refuse_late = |timeout: Duration| {
+        call_count += 1;
+        assert_eq!(Instant::now() + timeout, deadline);
+        async move {
+            tokio::time::sleep(timeout / 2).await;
+            Err::<(), _>(jovial_client::Error::overloaded("no capacity", RETRY_INTERVAL))
+        }
+    };
+    retry_overloaded(&workload, deadline, refuse_late).await.unwrap_err();
+    assert!(call_count > 1 && Instant::now() <= deadline, "call_count={call_count}");
 }

@@ -1,5 +1,7 @@
 //! Snapshot reads, recorded as digests of key ranges.
 
+use std::time::Duration;
+
 use jovial_check::history::{self, Call, Reply, SliceBuilder};
 use jovial_client::{Collection, KeyRange, ReadTarget, ReadTime, Result, Timestamp};
 use rand::prelude::*;
@@ -72,7 +74,8 @@ pub async fn read_snapshot(
     plan: &ReadPlan,
     timestamp: Option<Timestamp>,
 ) -> Result<u64> {
-    retry_overloaded(context, || attempt_read(context, collections, plan, timestamp)).await
+    let attempt = |timeout| attempt_read(context, collections, plan, timestamp, timeout);
+    retry_overloaded(context.workload(), context.get_deadline(), attempt).await
 }
 
 async fn attempt_read(
@@ -80,6 +83,7 @@ async fn attempt_read(
     collections: &Collections,
     plan: &ReadPlan,
     timestamp: Option<Timestamp>,
+    timeout: Duration,
 ) -> Result<u64> {
     let numbers = plan.collections.iter();
     let targets: Vec<_> =
@@ -91,7 +95,7 @@ async fn attempt_read(
     let mut row_count = 0;
     let result: Result<Reply> = async {
         let time = timestamp.map_or(ReadTime::Latest, ReadTime::At);
-        let mut scan = context.client.scan(&targets, time).await?;
+        let mut scan = context.client.with_timeout(timeout).scan(&targets, time).await?;
         while let Some(chunk) = scan.next_chunk().await? {
             let builder = &mut builders[chunk.target_index as usize];
             for row in chunk.rows.iter() {

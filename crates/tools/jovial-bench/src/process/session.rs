@@ -117,7 +117,7 @@ impl Session {
             let rows =
                 key_indexes.map(|key| GeneratedRow::draw(key, row_bytes, &mut rng)).collect();
             let writes = [(table, rows)];
-            call_with_lease(self.context, |lease| {
+            call_with_lease(self.context, self.context.get_deadline(), |lease| {
                 commit_blind(self.context, &self.collections, lease, &writes)
             })
             .await?;
@@ -170,12 +170,15 @@ impl Session {
         let (context, collections) = (self.context, &self.collections);
         let writes: Vec<_> = tables.iter().map(|t| (*t, self.rows.lock().draw_write(*t))).collect();
         let timestamp = if is_conditional {
-            Box::pin(call_with_lease(context, |l| {
+            Box::pin(call_with_lease(context, context.get_deadline(), |l| {
                 commit_conditional(context, collections, l, &writes)
             }))
             .await?
         } else {
-            call_with_lease(context, |l| commit_blind(context, collections, l, &writes)).await?
+            call_with_lease(context, context.get_deadline(), |l| {
+                commit_blind(context, collections, l, &writes)
+            })
+            .await?
         };
         writes.iter().for_each(|(table, rows)| self.rows.lock().remember_committed(*table, rows));
         Ok(timestamp.0)

@@ -23,6 +23,9 @@ use crate::history::convert_rows;
 use crate::measurement::OperationKind;
 use crate::protocol::Notice;
 
+/// An append that starts with its operation ends by its handle's timeout, with a more exact error.
+const TIMEOUT_GRACE: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// The write handles of one lease, in the order of `Worker::sources`.
 struct Writers {
     lease: Lease,
@@ -82,8 +85,12 @@ pub async fn run_worker(context: &'static Context) -> Result<()> {
 impl Worker {
     async fn open_current_writers(&self) -> Result<Arc<Writers>, Error> {
         wait_for_lease(self.context).await;
-        retry_until_available(|| call_with_lease(self.context, |lease| self.open_writers(lease)))
-            .await
+        retry_until_available(|| {
+            call_with_lease(self.context, self.context.get_deadline(), |lease| {
+                self.open_writers(lease)
+            })
+        })
+        .await
     }
 
     /// Returns the write handles of `lease`, which it opens at the first call.
@@ -92,6 +99,8 @@ impl Worker {
         if let Some(writers) = writers.as_ref().filter(|writers| writers.lease.id() >= lease.id()) {
             return Ok(writers.clone());
         }
+        // The handles keep the timeout of their lease.
+        let lease = lease.with_timeout(self.context.workload().get_timeout());
         let numbers: Vec<u32> = self.sources.iter().map(|source| source.number).collect();
         let sources: Vec<_> =
             numbers.iter().map(|number| self.collections[*number].clone()).collect();
@@ -193,20 +202,19 @@ impl Worker {
         scheduled_time: Micros,
         is_empty: bool,
     ) -> Result<(), Error> {
-        let context = self.context;
+        let (context, deadline) = (self.context, self.context.get_deadline());
         let lock = self.sources[index].last_append_time.lock();
-        let mut last_append_time =
-            tokio::time::timeout(context.workload().get_timeout(), lock).await.map_err(|_| {
-                Error::new(ErrorKind::Unavailable, "an earlier append is still in flight")
-            })?;
+        let mut last_append_time = tokio::time::timeout_at(deadline, lock).await.map_err(|_| {
+            Error::new(ErrorKind::Unavailable, "an earlier append is still in flight")
+        })?;
         if *last_append_time < scheduled_time {
             let start_time = context.now();
-            call_with_lease(context, |lease| async move {
+            call_with_lease(context, deadline, |lease| async move {
                 let writers = self.open_writers(lease).await?;
-                match self.append(&writers, index, is_empty).await {
+                match self.append(&writers, index, is_empty, deadline).await {
                     // An earlier append with an unknown outcome took effect.
                     Err(AppendError::UpperMismatch { .. }) => {
-                        self.append(&writers, index, is_empty).await
+                        self.append(&writers, index, is_empty, deadline).await
                     }
                     result => result,
                 }
@@ -245,10 +253,14 @@ impl Worker {
         writers: &Writers,
         index: usize,
         is_empty: bool,
+        deadline: tokio::time::Instant,
     ) -> Result<(), AppendError> {
         let (call_id, uppers, updates) = self.record_append(writers, index, is_empty);
-        let result =
-            writers.handles[index].compare_and_append(uppers.start, uppers.end, updates).await;
+        let append = writers.handles[index].compare_and_append(uppers.start, uppers.end, updates);
+        let result = tokio::time::timeout_at(deadline + TIMEOUT_GRACE, append).await;
+        let result = result.unwrap_or_else(|_| {
+            Err(Error::new(ErrorKind::Indeterminate, "the append has passed its deadline").into())
+        });
         let reply = result.clone().map(|()| Reply::Done);
         self.context.history.record_reply(call_id, reply.map_err(|error| Error::from(error).kind));
         result
