@@ -27,6 +27,8 @@ use crate::transport::{Call, Failure, Router, extract_response};
 pub(crate) const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 /// A longer timeout is cut to this, so that deadlines cannot overflow.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// That of a request which only measures the queue delay.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long `connect` waits for one seed, at first, before it tries the next.
 const MIN_SEED_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -192,6 +194,14 @@ impl Client {
         let call = Call::new(GroupId::CATALOG, Effect::Query, deadline);
         let response = self.call_data(call, DataRequest::GetTimestamp).await?;
         extract_response!(response, DataResponse::Timestamp(timestamp) => timestamp)
+    }
+
+    /// Fails with `Overloaded` if the answer to a write would not be read before `deadline`.
+    pub(crate) fn check_write_deadline(&self, deadline: Instant) -> Result<()> {
+        self.router().credits().check_deadline(deadline, || {
+            let client = self.with_timeout(PROBE_TIMEOUT);
+            self.router().runtime().spawn(async move { client.get_timestamp().await });
+        })
     }
 
     pub(crate) async fn call_data(

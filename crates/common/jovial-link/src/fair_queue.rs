@@ -37,6 +37,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         self.len
     }
 
+    /// Returns the number of flows that have an item.
+    pub fn count_flows(&self) -> usize {
+        self.backlogs.len()
+    }
+
     /// Returns whether there is no item.
     pub fn is_empty(&self) -> bool {
         self.len == 0
@@ -45,6 +50,11 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// Returns the number of items of `flow`.
     pub fn count_items(&self, flow: &K) -> usize {
         self.backlogs.get(flow).map_or(0, |backlog| backlog.items.len())
+    }
+
+    /// Returns the next item of `flow`.
+    pub fn get_first(&self, flow: &K) -> Option<&T> {
+        self.backlogs.get(flow).map(|backlog| &backlog.items[0].1)
     }
 
     /// Adds `item` after the others of `flow`. A lower `cost` gives the flow more turns.

@@ -7,19 +7,19 @@
 //! The lane's window follows only the queues that all its sends share. Partitions whose answers are
 //! overtaken by later sends get a window of their own, so that a saturated one slows no other.
 //!
-//! Other sends wait in their lane's fair queue. A new call fails without a send if its flow's queue would
-//! take over `MAX_EXPECTED_WAIT`, unless that is the backlog of an outage.
+//! Other sends wait in their lane's [`WaitQueue`].
 //! journal/flow-control.md has the measurements.
 
 mod partition_windows;
+mod queue;
 mod window;
 
 use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use jovial_link::FairQueue;
 use jovial_proto::WorkClass;
 use jovial_types::{Error, GroupId};
 use parking_lot::Mutex;
@@ -29,15 +29,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::partition_windows::PartitionWindows;
+use self::queue::{WaitQueue, Waiter};
 use self::window::{DEFAULT_BULK_SIZE, DEFAULT_SIZE, MIN_SIZE, Window};
 
-const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(1);
-/// A call with fewer ahead of it is never refused, however slow they are.
-const MIN_REFUSING_LENGTH: usize = 8;
-/// New calls fail at this length of a flow's queue even during an outage.
-const MAX_FLOW_LENGTH: usize = 8192;
-/// The rate of a flow is unknown until it has waited this long. After this long without an answer, the store may have an outage.
-const MEASUREMENT_DURATION: Duration = Duration::from_millis(200);
+/// After this long without an answer, the store may have an outage.
+const OUTAGE_DURATION: Duration = Duration::from_millis(200);
 /// A refusal's retry-after is half of the time that its flow has waited, within these bounds.
 const MIN_RETRY_AFTER: Duration = Duration::from_millis(20);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -45,6 +41,10 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// since each may end as `indeterminate`.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 const MAX_STALLED_COUNT: usize = 16;
+/// In the second half of its timeout, a call that may give up is sent only if this many mean latencies remain.
+const MIN_REMAINING_LATENCIES: u32 = 4;
+/// The least time between two probes of the queue delay.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// While calls wait, cancelled ones and unclaimed credits are collected at this interval.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// A search that finds no flow to start visits all of them. The next one then waits for an answer for this
@@ -55,25 +55,33 @@ const SENDS_PER_SKIPPED_ANSWER: usize = 8;
 const ANSWERS_PER_RETRY: u32 = 10;
 const MAX_RETRY_COUNT: u32 = 100;
 
-/// The sends that are served in order.
+/// The sends that share a turn in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Flow {
     class: WorkClass,
     /// Tenants whose hashes collide only share their credits.
     tenant_hash: u64,
     partitions_hash: u64,
-    /// Its sends belong to calls that have been sent before, which finish before new ones start.
+    /// Its sends belong to calls that have begun in the store, which finish before new ones start.
     is_resend: bool,
+    /// Its calls are independent, so newer ones may pass a backlog of them.
+    may_be_deferred: bool,
 }
 
 impl Flow {
     pub fn new(class: WorkClass, tenant_hash: u64, partitions: &[GroupId]) -> Self {
         let partitions_hash = FxBuildHasher.hash_one(partitions);
-        Self { class, tenant_hash, partitions_hash, is_resend: false }
+        let may_be_deferred = matches!(class, WorkClass::Write | WorkClass::Read | WorkClass::Scan);
+        Self { class, tenant_hash, partitions_hash, is_resend: false, may_be_deferred }
     }
 
     pub fn for_resend(self) -> Self {
-        Self { is_resend: true, ..self }
+        Self { is_resend: true, ..self.in_order() }
+    }
+
+    /// Returns the flow for calls that later ones depend on, such as the batches of a stream.
+    pub fn in_order(self) -> Self {
+        Self { may_be_deferred: false, ..self }
     }
 
     pub fn class(self) -> WorkClass {
@@ -150,60 +158,21 @@ impl InFlight {
     }
 }
 
-/// The recent history of a queue, since it was last empty.
-struct Backlog {
-    since: Instant,
-    /// `started_count` calls have left it since then.
-    measured_from: Instant,
-    started_count: u32,
-}
-
-impl Backlog {
-    fn new(now: Instant) -> Self {
-        Self { since: now, measured_from: now, started_count: 0 }
-    }
-
-    fn record_start(&mut self, now: Instant) {
-        self.started_count += 1;
-        let duration = now - self.measured_from;
-        if duration >= 2 * MAX_EXPECTED_WAIT && self.started_count.is_multiple_of(2) {
-            (self.measured_from, self.started_count) = (now - duration / 2, self.started_count / 2);
-        }
-    }
-
-    /// Returns whether `call_count` calls would take over `MAX_EXPECTED_WAIT` to leave it.
-    fn is_too_slow(&self, now: Instant, call_count: usize) -> bool {
-        let duration = now - self.measured_from;
-        call_count >= MIN_REFUSING_LENGTH
-            && duration >= MEASUREMENT_DURATION
-            && duration * call_count as u32 > MAX_EXPECTED_WAIT * self.started_count
-    }
-}
-
-struct Waiter {
-    id: u64,
-    wake: oneshot::Sender<()>,
-}
-
 struct State {
     window: Window,
     partition_windows: PartitionWindows,
     in_flight: InFlight,
-    queue: FairQueue<Flow, Waiter>,
-    /// That of all of `queue`.
-    backlog: Backlog,
-    backlogs: FxHashMap<Flow, Backlog>,
+    queue: WaitQueue,
     last_waiter_id: u64,
     /// The credits of woken waiters, and since when. A future that is no longer polled loses its credit.
     unclaimed: FxHashMap<u64, (Flow, Instant, RequiredSizes)>,
     /// The latest answer, or the first send since nothing was in flight.
     silent_since: Instant,
-    /// The length of `queue` that an outage or a growing window explains: twice its calls, less a quarter of those served
-    /// since. A store at 80% of its capacity clears them in that time.
-    outage_allowance: f64,
     /// That of the client, in units of one answer.
     retry_budget: Arc<AtomicU32>,
     has_collector: bool,
+    /// When a request was last sent only to measure the queue delay.
+    probed_at: Option<Instant>,
     /// How many more answers wake no waiter.
     skipped_answer_count: usize,
 }
@@ -214,11 +183,6 @@ impl State {
             required.lane <= self.window.size()
                 && required.partitions <= self.partition_windows.get_size(flow)
         })
-    }
-
-    /// Returns whether a window of `flow` is as large as the store allows.
-    fn is_saturated(&self, now: Instant, flow: Flow) -> bool {
-        self.window.is_saturated(now) || self.partition_windows.is_saturated(now, flow)
     }
 
     fn start_send(&mut self, now: Instant, flow: Flow) -> RequiredSizes {
@@ -246,63 +210,39 @@ impl State {
                 required.lane <= size
             };
             let next = (in_flight.count < size).then(|| self.queue.pop(is_eligible)).flatten();
-            let Some((flow, waiter)) = next else {
+            let Some(Waiter { id, flow, wake, .. }) = next else {
                 if is_limited {
                     self.window.record_wait();
                 }
-                self.skipped_answer_count = (self.backlogs.len() / FLOWS_PER_SKIPPED_ANSWER)
+                self.skipped_answer_count = (self.queue.count_flows() / FLOWS_PER_SKIPPED_ANSWER)
                     .min(self.in_flight.count / SENDS_PER_SKIPPED_ANSWER);
                 break;
             };
-            if self.queue.count_items(&flow) == 0 {
-                self.backlogs.remove(&flow);
-            }
-            if waiter.wake.send(()).is_ok() {
-                self.backlogs.entry(flow).and_modify(|backlog| backlog.record_start(now));
-                self.backlog.record_start(now);
+            if wake.send(()).is_ok() {
                 let used_sizes = self.start_send(now, flow);
-                self.unclaimed.insert(waiter.id, (flow, now, used_sizes));
-                self.outage_allowance -= 0.25;
+                self.unclaimed.insert(id, (flow, now, used_sizes));
             }
         }
-        self.outage_allowance = self.outage_allowance.clamp(0.0, 2.0 * self.queue.len() as f64);
-    }
-
-    fn is_silent(&self, now: Instant) -> bool {
-        now >= self.silent_since + MEASUREMENT_DURATION
     }
 
     fn check_capacity(&self, now: Instant, flow: Flow) -> Result<(), Error> {
-        let length = self.queue.count_items(&flow);
-        // Each flow has one turn for each of this flow's.
-        let preceding_count = self.queue.len().min((length + 1) * self.backlogs.len());
-        let is_too_slow = self.backlog.is_too_slow(now, preceding_count)
-            || self.backlogs.get(&flow).is_some_and(|backlog| backlog.is_too_slow(now, length));
-        let is_excess = is_too_slow
-            && self.is_saturated(now, flow)
-            && self.queue.len() as f64 > self.outage_allowance
-            && !self.is_silent(now);
-        if is_excess || length >= MAX_FLOW_LENGTH {
-            return Err(self.build_refusal(now, flow));
-        }
-        Ok(())
+        let is_outage = now >= self.silent_since + OUTAGE_DURATION;
+        self.queue.check_room(now, flow, is_outage).map_err(|wait| self.build_refusal(wait))
     }
 
-    fn build_refusal(&self, now: Instant, flow: Flow) -> Error {
-        let duration = now - self.backlogs.get(&flow).unwrap_or(&self.backlog).since;
+    fn build_refusal(&self, wait: Duration) -> Error {
         let message = format!(
             "the store takes requests more slowly than this client makes them: \
              waiting_count={}, in_flight_count={}",
             self.queue.len(),
             self.in_flight.count
         );
-        Error::overloaded(message, (duration / 2).clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER))
+        Error::overloaded(message, (wait / 2).clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER))
     }
 
     /// Removes cancelled waiters and old unclaimed credits. Returns whether any of either kind remain.
     fn collect_waiters(&mut self, now: Instant) -> bool {
-        self.queue.extract_if(|waiter| waiter.wake.is_closed());
-        self.backlogs.retain(|flow, _| self.queue.count_items(flow) > 0);
+        self.queue.review_waiters(now);
         let is_old =
             |_: &u64, (_, since, _): &mut (_, Instant, _)| now >= *since + COLLECTION_INTERVAL;
         for (_, (flow, ..)) in self.unclaimed.extract_if(is_old) {
@@ -330,15 +270,13 @@ impl Credits {
             window: Window::new(now, MIN_SIZE, get_default_size(lane)),
             partition_windows: PartitionWindows::default(),
             in_flight: InFlight::default(),
-            queue: FairQueue::default(),
-            backlog: Backlog::new(now),
-            backlogs: FxHashMap::default(),
+            queue: WaitQueue::default(),
             last_waiter_id: 0,
             unclaimed: FxHashMap::default(),
             silent_since: now,
-            outage_allowance: 0.0,
             retry_budget: retry_budget.clone(),
             has_collector: false,
+            probed_at: None,
             skipped_answer_count: 0,
         };
         let lanes = std::array::from_fn(|lane| Arc::new(Mutex::new(create_state(lane))));
@@ -352,7 +290,7 @@ impl Credits {
     /// Returns a credit if a send of `flow` need not wait.
     pub fn try_acquire(&self, flow: Flow) -> Option<Credit> {
         let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
-        if state.backlogs.contains_key(&flow) || !state.can_start(now, flow) {
+        if state.queue.has_current_call(flow) || !state.can_start(now, flow) {
             return None;
         }
         let used_sizes = state.start_send(now, flow);
@@ -364,24 +302,30 @@ impl Credits {
         })
     }
 
-    /// Waits for a credit, and fails with `Overloaded` at `deadline`. `follows_outage` tells that the
-    /// send has waited for its partitions already.
+    /// Waits for a credit for the call that lasts for `call`, and fails with `Overloaded` at `expires_at`.
     pub async fn acquire(
         &self,
         flow: Flow,
-        deadline: Instant,
-        follows_outage: bool,
+        call: Range<Instant>,
+        expires_at: Instant,
     ) -> Result<Credit, Error> {
         let (wake, woken) = oneshot::channel();
-        let id = self.enqueue_waiter(flow, wake, follows_outage);
-        let _ = tokio::time::timeout_at(deadline, woken).await;
+        let id = self.enqueue_waiter(flow, &call, wake);
+        let _ = tokio::time::timeout_at(expires_at, woken).await;
         let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         // A timeout polls its future once more, however late its task runs.
-        if now >= deadline {
-            return Err(state.build_refusal(now, flow));
+        if now >= expires_at {
+            return Err(state.build_refusal(now - call.start));
         }
         let unclaimed = state.unclaimed.remove(&id).map(|(.., used_sizes)| used_sizes);
         let used_sizes = unclaimed.unwrap_or_else(|| state.start_send(now, flow));
+        let required_time =
+            (MIN_REMAINING_LATENCIES * state.window.latency()).min(now - call.start);
+        if expires_at < call.end && call.end - now < required_time {
+            state.in_flight.remove_send(flow, None);
+            state.wake_waiters(now);
+            return Err(state.build_refusal(now - call.start));
+        }
         Ok(Credit {
             state: Some(self.get_lane(flow.class).clone()),
             flow,
@@ -390,21 +334,11 @@ impl Credits {
         })
     }
 
-    fn enqueue_waiter(&self, flow: Flow, wake: oneshot::Sender<()>, follows_outage: bool) -> u64 {
+    fn enqueue_waiter(&self, flow: Flow, call: &Range<Instant>, wake: oneshot::Sender<()>) -> u64 {
         let (mut state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         state.last_waiter_id += 1;
         let id = state.last_waiter_id;
-        let cost = if flow.is_resend { 1 } else { 4 * flow.class.get_cost_factor() };
-        if state.queue.is_empty() {
-            state.backlog = Backlog::new(now);
-        }
-        state.queue.push(flow, cost, Waiter { id, wake });
-        state.backlogs.entry(flow).or_insert(Backlog::new(now));
-        if follows_outage || state.is_silent(now) {
-            state.outage_allowance += 2.0;
-        } else if !state.is_saturated(now, flow) {
-            state.outage_allowance += 1.0;
-        }
+        state.queue.push(Waiter { id, flow, call: call.clone(), wake });
         if state.can_start(now, flow) {
             state.wake_waiters(now);
         }
@@ -414,25 +348,36 @@ impl Credits {
         id
     }
 
-    /// Fails with `Overloaded` if a new call of `flow` would wait too long.
+    /// Fails with `Overloaded` if the queue has no room for a new call of `flow`.
     pub fn check_capacity(&self, flow: Flow) -> Result<(), Error> {
         let (state, now) = (self.get_lane(flow.class).lock(), Instant::now());
         if state.can_start(now, flow) { Ok(()) } else { state.check_capacity(now, flow) }
     }
 
-    /// Fails with `Overloaded` if the answer to a send would not be read before `deadline`.
-    pub fn check_deadline(&self, deadline: Instant) -> Result<(), Error> {
-        let now = Instant::now();
-        let (delay, timeout) =
-            (self.get_lane(WorkClass::Write).lock().window.get_lasting_delay(now), deadline - now);
-        if delay > timeout {
-            let message = format!(
-                "every request waits in queues, in the store or for this client's CPU: \
-                 delay={delay:.0?}, timeout={timeout:.0?}"
-            );
-            return Err(Error::overloaded(message, delay));
+    /// Fails with `Overloaded` if the answer to a write would not be read before `deadline`. A refused
+    /// write measures nothing, so `send_probe` is then called at intervals, to send a request of its lane.
+    pub fn check_deadline(
+        &self,
+        deadline: Instant,
+        send_probe: impl FnOnce(),
+    ) -> Result<(), Error> {
+        let (mut state, now) = (self.get_lane(WorkClass::Write).lock(), Instant::now());
+        let (delay, timeout) = (state.window.get_lasting_delay(now), deadline - now);
+        // A call that has timed out gets the error of its timeout.
+        if delay <= timeout || timeout.is_zero() {
+            return Ok(());
         }
-        Ok(())
+        if state.in_flight.count == 0 && state.probed_at.is_none_or(|it| now >= it + PROBE_INTERVAL)
+        {
+            state.probed_at = Some(now);
+            drop(state);
+            send_probe();
+        }
+        let message = format!(
+            "every request waits in queues, in the store or for this client's CPU: \
+             delay={delay:.0?}, timeout={timeout:.0?}"
+        );
+        Err(Error::overloaded(message, (delay / 2).min(MAX_RETRY_AFTER)))
     }
 
     /// Returns whether the client's retry budget allows one more retry of a refusal for load.

@@ -27,10 +27,6 @@ impl PartitionWindows {
         self.windows.get(&flow.partitions_hash).map_or(usize::MAX, Window::size)
     }
 
-    pub fn is_saturated(&self, now: Instant, flow: Flow) -> bool {
-        self.windows.get(&flow.partitions_hash).is_some_and(|window| window.is_saturated(now))
-    }
-
     /// Returns whether the window of `flow` has `required_size`, and otherwise records a wait for it.
     pub fn check_size(&mut self, flow: Flow, required_size: usize) -> bool {
         let window = self.windows.get_mut(&flow.partitions_hash);

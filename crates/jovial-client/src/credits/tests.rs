@@ -10,6 +10,7 @@ use super::*;
 
 const LATENCY: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_WAIT: Duration = Duration::from_millis(22_500);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn build_flow(tenant: u64, partitions: &[u32]) -> Flow {
@@ -38,7 +39,8 @@ async fn acquire_credit(credits: &Credits, flow: Flow) -> Result<Credit, Error> 
         return Ok(credit);
     }
     credits.check_capacity(flow)?;
-    credits.acquire(flow, Instant::now() + TIMEOUT / 2, false).await
+    let now = Instant::now();
+    credits.acquire(flow, now..now + TIMEOUT, now + MAX_WAIT).await
 }
 
 impl Node {
@@ -108,8 +110,8 @@ fn assert_millis(duration: Duration, expected: Range<u128>) {
 async fn assert_idle(credits: &Credits) {
     sleep(3 * COLLECTION_INTERVAL).await;
     for lane in &credits.lanes {
-        let State { in_flight, queue, backlogs, unclaimed, has_collector, .. } = &*lane.lock();
-        assert!(in_flight.shares.is_empty() && queue.is_empty() && backlogs.is_empty());
+        let State { in_flight, queue, unclaimed, has_collector, .. } = &*lane.lock();
+        assert!(in_flight.shares.is_empty() && queue.is_empty());
         assert!(in_flight.count == 0 && unclaimed.is_empty() && !has_collector);
     }
 }
@@ -121,8 +123,8 @@ async fn bound_queue_that_node_never_refuses() {
         let summary =
             node.offer_load(&credits, &[Flow { class, ..build_flow(1, &[2]) }], 4.0).await;
         // The node serves 20,000 in 20 s, and then what waits for it.
-        assert!((20_000..21_300).contains(&summary.success_count), "{summary:?}");
-        assert_millis(summary.max_latency, 1000..1300);
+        assert!((24_000..24_400).contains(&summary.success_count), "{summary:?}");
+        assert_millis(summary.max_latency, 4000..4400);
         assert_millis(*node.max_queue_delay.lock(), 90..140);
         assert_eq!(summary.max_refusal_latency, Duration::ZERO);
         assert_eq!(summary.max_retry_after, MAX_RETRY_AFTER);
@@ -140,7 +142,7 @@ async fn bound_queue_of_many_clients_with_many_flows() {
         *node.max_queue_delay.lock() = Duration::ZERO;
     };
     let (counts, ()) = tokio::join!(join_all((0..10).map(offer_load)), reset_delay);
-    assert!(counts.iter().all(|count| (1800..2800).contains(count)), "{counts:?}");
+    assert!(counts.iter().all(|count| (3600..4900).contains(count)), "{counts:?}");
     assert_millis(*node.max_queue_delay.lock(), 90..200);
 }
 
@@ -149,6 +151,42 @@ async fn queue_mild_excess_without_failure() {
     let node = Node::new(Duration::ZERO, LATENCY);
     let summary = node.offer_load(&create_credits(), &[build_flow(1, &[2])], 1.04).await;
     assert_eq!(summary.refusal_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_nothing_in_burst_that_can_finish_in_time() {
+    let node = Node::new(Duration::ZERO, LATENCY);
+    let flows = Vec::from_iter((0..4).map(|tenant| build_flow(tenant, &[2])));
+    let summary = node.offer_load(&create_credits(), &flows, 1.3).await;
+    assert_eq!(summary.refusal_count, 0);
+    assert_millis(summary.max_latency, 5900..6300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn serve_new_calls_beside_backlog_that_cannot_drain_in_time() {
+    let (stall_duration, start) = (Duration::from_secs(20), Instant::now());
+    let (node, clients) = (Node::new(stall_duration, LATENCY), [(); 5].map(|()| create_credits()));
+    let mut calls = tokio::task::JoinSet::new();
+    // The load is 90% of the capacity, so the backlog would take three minutes to drain.
+    for index in 0..50_000 {
+        sleep_until(start + MILLISECOND * index * 10 / 9).await;
+        let (node, credits) = (node.clone(), clients[index as usize % clients.len()].clone());
+        calls.spawn(async move {
+            let started_at = Instant::now();
+            let result =
+                node.serve_call(&credits, build_flow(u64::from(index) / 5 % 300, &[2])).await;
+            (started_at - start, result.map(|()| started_at.elapsed()))
+        });
+    }
+    for (start_time, latency) in calls.join_all().await {
+        // The calls of the stall's last second are not deferred, and take 10 s to drain.
+        let is_expected = match start_time.saturating_sub(stall_duration).as_secs() {
+            0 => true,
+            1..12 => latency.is_ok(),
+            _ => latency.as_ref().is_ok_and(|it| *it < Duration::from_secs(1)),
+        };
+        assert!(is_expected, "start_time={start_time:?}, latency={latency:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -250,7 +288,7 @@ async fn refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu() {
         sleep(TIMEOUT * index / 300).await;
         let started_at = Instant::now();
         let is_sent = node.serve_call(&credits, build_flow(index.into(), &[2])).await.is_ok();
-        assert!(is_sent || started_at.elapsed() == TIMEOUT / 2);
+        assert!(is_sent || started_at.elapsed() == MAX_WAIT);
         is_sent
     };
     let results = join_all((0..600).map(run_call)).await;
@@ -276,6 +314,39 @@ async fn send_no_waiting_call_whose_task_runs_late() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn send_no_overdue_call_that_would_probably_time_out() {
+    for (service_time, is_sent) in [(LATENCY, true), (TIMEOUT / 5, false)] {
+        let (credits, flow) = (create_credits(), build_flow(1, &[2]));
+        let credit = credits.try_acquire(flow).unwrap();
+        sleep(service_time).await;
+        credit.record_answer(service_time);
+        let in_flight = fill_share(&credits, flow);
+        let release_credits = async {
+            sleep(TIMEOUT * 2 / 3).await;
+            drop(in_flight);
+        };
+        let (result, ()) = tokio::join!(acquire_credit(&credits, flow), release_credits);
+        assert_eq!(result.map(drop).is_ok(), is_sent);
+        assert_idle(&credits).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn defer_only_independent_calls_of_overdue_backlog() {
+    let (mut queue, start) = (WaitQueue::default(), Instant::now());
+    let (flow, mut receivers) = (build_flow(1, &[2]), Vec::new());
+    for (id, flow) in (0..).zip([flow, build_flow(2, &[2]), flow, flow.in_order(), flow.in_order()])
+    {
+        let (wake, woken) = oneshot::channel();
+        receivers.push(woken);
+        queue.push(Waiter { id, flow, call: start..start + TIMEOUT, wake });
+    }
+    queue.review_waiters(start + TIMEOUT / 2);
+    let ids = std::iter::from_fn(|| queue.pop(|_| true)).map(|waiter| waiter.id);
+    assert_eq!(Vec::from_iter(ids), [3, 4, 2, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn take_back_credits_of_waiters_that_are_not_polled() {
     let (credits, flow) = (create_credits(), build_flow(1, &[2]));
     let in_flight = fill_share(&credits, flow);
@@ -297,13 +368,24 @@ async fn refuse_writes_only_while_queue_delay_lasts() {
         sleep(delay).await;
         credit.record_answer(Duration::ZERO);
     };
-    let is_accepted = |timeout| credits.check_deadline(Instant::now() + timeout).is_ok();
+    let is_accepted = |timeout| credits.check_deadline(Instant::now() + timeout, || {}).is_ok();
     answer_late().await;
     assert!(is_accepted(delay / 2), "one pause is no lasting delay");
     answer_late().await;
     assert_eq!([delay / 2, TIMEOUT].map(is_accepted), [false, true]);
     sleep(2 * delay).await;
     assert!(is_accepted(delay / 2));
+
+    answer_late().await;
+    let mut probes = Vec::new();
+    for _ in 0..2 {
+        let send_probe = || probes.extend(credits.try_acquire(build_flow(0, &[])));
+        assert!(credits.check_deadline(Instant::now() + delay / 2, send_probe).is_err());
+    }
+    assert_eq!(probes.len(), 1);
+    sleep(LATENCY).await;
+    probes.remove(0).record_answer(LATENCY);
+    assert!(is_accepted(delay / 2), "a prompt answer ends the refusals");
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,6 +56,8 @@ pub struct Window {
     round: Round,
     /// The lowest queue delays of the latest two rounds.
     min_delays: [Duration; 2],
+    /// The mean of the latest round.
+    latency: Duration,
     queue_seen_at: Option<Instant>,
 }
 
@@ -67,6 +69,7 @@ impl Window {
             default_size,
             round: Round::new(now),
             min_delays: [Duration::ZERO; 2],
+            latency: Duration::ZERO,
             queue_seen_at: None,
         }
     }
@@ -78,6 +81,10 @@ impl Window {
 
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    pub fn latency(&self) -> Duration {
+        self.latency
     }
 
     /// Returns `false` while the window can still grow to what the calls need.
@@ -113,6 +120,7 @@ impl Window {
         }
         let round = std::mem::replace(&mut self.round, Round::new(now));
         self.min_delays = [self.min_delays[1], round.min_delay];
+        self.latency = round.latency_sum / round.answer_count;
         let duration = (now - round.started_at).max(round.delay_sum / round.answer_count);
         let allowed_delay =
             TARGET_QUEUE_DELAY * round.answer_count + duration.mul_f64(EXTRA_QUEUED_COUNT);

@@ -91,7 +91,7 @@ impl Lease {
         parts: &[TransactionPart],
     ) -> Result<Option<Timestamp>> {
         let (client, lease_token) = (self.client(), self.get_lease_token()?);
-        client.router().credits().check_deadline(call.deadline)?;
+        client.check_write_deadline(call.deadline)?;
         let empty = TransactionPart { partition: witness.partition, ..TransactionPart::default() };
         let started_at = client.shared.clock.estimate_present();
         let parts = parts.iter().cloned().chain([empty]);

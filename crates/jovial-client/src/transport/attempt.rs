@@ -92,6 +92,12 @@ impl Router {
             Request::Data(request) => WorkClass::of_request(request, request_bytes),
             _ => None,
         };
+        let is_independent = call.policy == OverloadPolicy::Fail
+            || matches!(
+                request,
+                Request::Data(DataRequest::Mutate { mutation: Mutation::Stage { .. }, .. })
+            );
+        let flow = class.map(|class| Flow::new(class, call.tenant_hash, &destination.groups));
         let mut sends = Sends {
             router: self,
             call,
@@ -105,7 +111,7 @@ impl Router {
             is_redirected: false,
             has_resent_in_outage: false,
             has_sent: false,
-            flow: class.map(|class| Flow::new(class, call.tenant_hash, &destination.groups)),
+            flow: flow.map(|flow| if is_independent { flow } else { flow.in_order() }),
             follows_outage: false,
             is_parked: class == Some(WorkClass::Listen),
             events,
@@ -159,8 +165,9 @@ impl Sends<'_> {
                     if Instant::now() >= self.call.deadline {
                         std::future::pending::<()>().await;
                     }
-                    let credit = credit.or_else(|| self.router.credits().try_acquire(self.flow?));
-                    if let (None, Some(flow)) = (&credit, self.flow) {
+                    let credit =
+                        credit.or_else(|| self.router.credits().try_acquire(self.get_flow()?));
+                    if let (None, Some(flow)) = (&credit, self.get_flow()) {
                         // The gateways may change meanwhile.
                         awaited_credit = Some(Box::pin(self.wait_for_credit(flow)).await?);
                         continue;
@@ -176,7 +183,6 @@ impl Sends<'_> {
                     tracing::trace!(%node, destination = ?self.destination, "sent a request");
                     self.state.record_send();
                     (self.has_sent, has_queried) = (true, false);
-                    self.flow = self.flow.map(Flow::for_resend);
                     receiver
                 }
             };
@@ -217,6 +223,15 @@ impl Sends<'_> {
         }
     }
 
+    /// Returns the flow of the next send, if that takes a credit.
+    fn get_flow(&self) -> Option<Flow> {
+        // The sends that an outage has turned away have begun nothing, and may be a whole backlog.
+        let has_begun = self.call.policy == OverloadPolicy::Wait
+            || self.state.is_indeterminate()
+            || self.has_sent && !self.follows_outage;
+        self.flow.map(|flow| if has_begun { flow.for_resend() } else { flow })
+    }
+
     async fn wait_for_credit(&self, flow: Flow) -> Result<Credit, Failure> {
         let (Call { deadline, effect, policy, .. }, credits) = (self.call, self.router.credits());
         if policy == OverloadPolicy::Fail && !self.has_sent && !self.follows_outage {
@@ -225,8 +240,10 @@ impl Sends<'_> {
         // A send shortly before the deadline would turn a refusal into an unknown outcome.
         let may_give_up = !self.state.is_indeterminate()
             && (effect != Effect::Query || policy == OverloadPolicy::Fail);
-        let margin = if may_give_up { (deadline - Instant::now()) / 2 } else { Duration::ZERO };
-        let result = credits.acquire(flow, deadline - margin, self.follows_outage).await;
+        let (now, elapsed) = (Instant::now(), self.backoff.elapsed());
+        let margin = ((deadline - now) / 2).min((deadline - now + elapsed) / 4);
+        let expires_at = if may_give_up { deadline - margin } else { deadline };
+        let result = credits.acquire(flow, now - elapsed..deadline, expires_at).await;
         result.map_err(|error| match self.state.is_indeterminate() {
             true => self.state.get_timeout_error(&error.message).into(),
             false => error.into(),

@@ -21,7 +21,7 @@ const MAX_ID_BYTES: usize = 10;
 /// What a call does when the store has no capacity for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OverloadPolicy {
-    /// Fail without a send if its queue is long. Retry brief refusals within the client's retry budget.
+    /// Fail without a send if its queue is full. Retry brief refusals within the client's retry budget.
     Fail,
     /// Wait for credits and retry brief refusals, because earlier work would be lost.
     Wait,

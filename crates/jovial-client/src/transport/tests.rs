@@ -270,7 +270,7 @@ async fn end_call_that_is_always_refused_by_its_policy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn send_no_waiting_call_in_second_half_of_timeout() {
+async fn send_no_waiting_call_in_last_quarter_of_timeout() {
     let (gateways, timeout) = (MockGateways::default(), Duration::from_secs(2));
     let router = gateways.connect_router().await;
     let results =
@@ -279,7 +279,9 @@ async fn send_no_waiting_call_in_second_half_of_timeout() {
     assert_eq!(sent_count, 86);
     assert_eq!(results[..sent_count], vec![(Some(ErrorKind::Indeterminate), timeout); sent_count]);
     assert!(
-        results[sent_count..].iter().all(|it| *it == (Some(ErrorKind::Overloaded), timeout / 2))
+        results[sent_count..]
+            .iter()
+            .all(|it| *it == (Some(ErrorKind::Overloaded), timeout * 3 / 4))
     );
 }
 
