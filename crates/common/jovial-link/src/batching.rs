@@ -17,6 +17,8 @@ pub const MIN_PAUSE: Duration = Duration::from_micros(100);
 /// The pressure is full from this share of waiting, and this share of running. A thread that runs
 /// much less has nothing to save, however long it waits.
 const FULL_PRESSURE_SHARE: f64 = 0.15;
+/// A process that runs for this share of one CPU is not starved, even if its threads delay each other.
+const BUSY_PROCESS_SHARE: f64 = 0.3;
 /// It also needs this sum of both shares. Below it the thread has time for more rounds.
 const FULL_PRESSURE_BUSY_SHARE: f64 = 0.75;
 /// A thread on a free CPU waits for up to this fraction of its running time, as for interrupts.
@@ -76,6 +78,8 @@ pub struct ThreadTimes {
     pub cpu_time: Duration,
     /// The time in which it had work, whether or not it ran.
     pub busy_time: Duration,
+    /// The time in which any thread of its process ran, summed over them.
+    pub process_cpu_time: Duration,
 }
 
 /// Derives a [`BatchPolicy`] from samples of the data thread's times.
@@ -85,6 +89,7 @@ pub struct LoadMeter {
     times: ThreadTimes,
     cpu_share: f64,
     wait_share: f64,
+    process_share: f64,
     /// The share of the samples whose mean batch took `MIN_OFFLOADED_ROUND_INTERVAL`.
     long_batch_share: f64,
     /// Since `sampled_at`.
@@ -98,9 +103,9 @@ impl LoadMeter {
         self.policy
     }
 
-    /// Returns whether the thread runs for a good share of the time, unlike one that is idle or starved.
+    /// Returns whether the thread or its process runs for a good share of the time, unlike one that is idle or starved.
     pub fn is_busy(&self) -> bool {
-        self.cpu_share >= FULL_PRESSURE_SHARE
+        self.cpu_share >= FULL_PRESSURE_SHARE || self.process_share >= BUSY_PROCESS_SHARE
     }
 
     /// Counts a batch, and takes a sample with `read_times` if one is due.
@@ -113,9 +118,14 @@ impl LoadMeter {
         let times = read_times();
         let cpu_time = times.cpu_time.saturating_sub(self.times.cpu_time);
         let wait_time = times.busy_time.saturating_sub(self.times.busy_time + cpu_time);
+        let process_time = times.process_cpu_time.saturating_sub(self.times.process_cpu_time);
         (self.sampled_at, self.times) = (now, times);
         let weight = elapsed.div_duration_f64(SMOOTHING_DURATION).min(1.0);
-        for (share, time) in [(&mut self.cpu_share, cpu_time), (&mut self.wait_share, wait_time)] {
+        for (share, time) in [
+            (&mut self.cpu_share, cpu_time),
+            (&mut self.wait_share, wait_time),
+            (&mut self.process_share, process_time),
+        ] {
             *share += weight * (time.div_duration_f64(elapsed).min(1.0) - *share);
         }
         let mean_batch_time = cpu_time / std::mem::take(&mut self.batch_count);
@@ -166,9 +176,24 @@ mod tests {
             meter.poll(started_at + elapsed, || ThreadTimes {
                 cpu_time: start.cpu_time + elapsed.mul_f64(cpu_share),
                 busy_time: start.busy_time + elapsed.mul_f64(cpu_share + wait_share),
+                ..start
             });
         }
         meter.policy()
+    }
+
+    #[test]
+    fn count_thread_as_busy_while_its_own_process_takes_its_cpu() {
+        for (process_share, is_busy) in [(0.1, false), (0.5, true)] {
+            let (mut meter, now) = (LoadMeter::default(), Duration::from_secs(1));
+            let process_cpu_time = now.mul_f64(process_share);
+            meter.poll(now, || ThreadTimes {
+                cpu_time: now / 10,
+                busy_time: now,
+                process_cpu_time,
+            });
+            assert_eq!(meter.is_busy(), is_busy, "process_share={process_share}");
+        }
     }
 
     #[test]

@@ -71,7 +71,9 @@ impl Batching {
         self.meter.lock().poll(now, || {
             // Waiting for the partitions' jobs is work, and no sign of a starved node.
             let cpu_time = read_thread_cpu_time() + crate::offload::job_pool::get_join_time();
-            ThreadTimes { cpu_time, busy_time: self.get_busy_time() }
+            let process_cpu_time = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID);
+            let process_cpu_time = process_cpu_time.expect("a process has a CPU clock").into();
+            ThreadTimes { cpu_time, busy_time: self.get_busy_time(), process_cpu_time }
         });
     }
 

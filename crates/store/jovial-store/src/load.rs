@@ -86,7 +86,10 @@ async fn sample_data_thread(member: &Member) -> (Instant, ThreadTimes) {
     let read_times = move |_: &mut DataPlane| {
         let cpu_time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID);
         let cpu_time = cpu_time.expect("every thread has a CPU clock").into();
-        (Instant::now(), ThreadTimes { cpu_time, busy_time: batching.get_busy_time() })
+        (
+            Instant::now(),
+            ThreadTimes { cpu_time, busy_time: batching.get_busy_time(), ..ThreadTimes::default() },
+        )
     };
     member.planes.inspect(read_times).await
 }

@@ -53,6 +53,7 @@ struct Peer {
     /// Its clock when it sent its latest message, minus this node's clock at the arrival.
     clock_offset_micros: Option<u64>,
     round_trip: Option<Duration>,
+    min_round_trip: Option<Duration>,
     /// When it was last sent a message.
     sent_at: Monotonic,
 }
@@ -81,6 +82,7 @@ impl Peer {
             let delay = Delay { total, without_load: without_work.saturating_sub(queueing) };
             let longest = &mut self.longest_round_trips[0];
             *longest = Some(longest.unwrap_or_default().combine(delay));
+            self.min_round_trip = Some(self.min_round_trip.map_or(sample, |it| it.min(sample)));
             // The messages that queued up during a pause must not distort the average.
             let smooth = |average: Duration| {
                 (7 * average + sample.min(2 * average + Duration::from_millis(1))) / 8
@@ -184,6 +186,7 @@ impl NodeState {
             arrival: None,
             clock_offset_micros: None,
             round_trip: None,
+            min_round_trip: None,
             sent_at: Monotonic::ZERO,
         })
     }
@@ -464,6 +467,9 @@ impl NodeState {
         let delay = (select_own(|it| it.total).zip(select_own(|it| it.without_load)))
             .map(|(total, without_load)| Delay { total, without_load })
             .filter(|_| round_trips.len() > 1 || voter_count == 1);
+        let voters = self.peers.values().filter(|peer| peer.is_fellow_voter);
+        let distance = voters.filter_map(|peer| peer.min_round_trip).max().unwrap_or_default();
+        self.speed.record_noise(delays.iter().copied().min().unwrap_or_default(), distance);
         let majority_delay = select_majority(delays, voter_count);
         let previous_speed = self.speed.speed();
         self.speed.review_delay(delay, majority_delay);

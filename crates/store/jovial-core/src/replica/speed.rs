@@ -4,6 +4,9 @@
 //! That includes the time in which messages waited for the node's own thread, so it shows a starved
 //! node as well as slow links. Nodes only compare their delays. Load or distance that slows all of
 //! them therefore moves no leadership. Nor does a delay that comes from the node's own work or traffic.
+//!
+//! The delay that all others have beyond their distance is the *noise*. Among nodes that all wait for a CPU, any one
+//! is often twice as slow as the rest for a moment. So noise raises both the excess and the time that a verdict takes.
 
 use std::time::Duration;
 
@@ -13,6 +16,9 @@ use super::timing::TICK;
 
 /// The ticks by which those with an excess must outnumber the others, so that one stall counts for nothing.
 const EVIDENCE_TICKS: u32 = 4;
+/// They must also cover this many times the noise, up to `MAX_NOISE_EVIDENCE`.
+const NOISE_EVIDENCE_FACTOR: u32 = 20;
+const MAX_NOISE_EVIDENCE: Duration = Duration::from_secs(2);
 /// The time without an excess after which a node's first demotion ends. A relapse multiplies it.
 const MIN_PROBATION: Duration = Duration::from_secs(2);
 const MAX_PROBATION: Duration = Duration::from_secs(64);
@@ -25,7 +31,7 @@ const SMOOTHING_FACTOR: u32 = 16;
 pub enum Speed {
     #[default]
     Normal,
-    /// Its delay exceeds twice that of a majority of the voters by the margin.
+    /// Its delay exceeds twice the sum of a majority's delay and the noise by the margin.
     Slow,
     /// It has lately been slow, and gets no leadership back yet.
     OnProbation,
@@ -50,11 +56,12 @@ impl Delay {
 
 pub struct SpeedMonitor {
     margin: Duration,
+    noise: Duration,
     speed: Speed,
     /// Of the latest tick. `None` if no majority is reachable.
     delay: Option<Duration>,
     average_delay: Duration,
-    /// By how much the delay without load exceeded twice that of a majority.
+    /// By how much the delay without load exceeded twice the sum of a majority's delay and the noise.
     excess: Duration,
     evidence_ticks: u32,
     /// The length of the present or latest probation.
@@ -66,6 +73,7 @@ impl SpeedMonitor {
     pub fn new(margin: Duration) -> Self {
         Self {
             margin,
+            noise: Duration::ZERO,
             speed: Speed::Normal,
             delay: None,
             average_delay: Duration::ZERO,
@@ -98,6 +106,12 @@ impl SpeedMonitor {
         }
     }
 
+    /// Records the lowest delay that another voter reports, and the round trip to the farthest one without queueing.
+    /// A higher report may be that of a node which has just recovered.
+    pub fn record_noise(&mut self, min_delay: Duration, distance: Duration) {
+        self.noise = min_delay.saturating_sub(distance + self.margin / 4);
+    }
+
     /// Is called once in each tick, with the own quorum delay and the highest that the fastest
     /// majority of the voters has reported, this node excluded.
     pub fn review_delay(&mut self, delay: Option<Delay>, majority_delay: Option<Duration>) {
@@ -110,16 +124,18 @@ impl SpeedMonitor {
         }
         let excess = delay
             .zip(majority_delay)
-            .map(|(own, other)| own.without_load.saturating_sub(2 * other));
+            .map(|(own, other)| own.without_load.saturating_sub(2 * (other + self.noise)));
         self.excess = excess.unwrap_or_default();
         let is_slow = self.speed == Speed::Slow;
         if self.excess > if is_slow { self.margin / 2 } else { self.margin } {
             // If all links have become slow, the reports that show it arrive within half of `delay`.
-            let report_ticks = (self.excess / 2).div_duration_f64(TICK) as u32;
-            if self.evidence_ticks < EVIDENCE_TICKS + report_ticks {
+            let duration =
+                self.excess / 2 + (NOISE_EVIDENCE_FACTOR * self.noise).min(MAX_NOISE_EVIDENCE);
+            let required_ticks = EVIDENCE_TICKS + duration.div_duration_f64(TICK) as u32;
+            if self.evidence_ticks < required_ticks {
                 self.evidence_ticks += 1;
             }
-            if !is_slow && self.evidence_ticks >= EVIDENCE_TICKS + report_ticks {
+            if !is_slow && self.evidence_ticks >= required_ticks {
                 self.begin_demotion();
             }
         } else {
@@ -173,6 +189,17 @@ mod tests {
         ] {
             let speed = run_ticks(&mut create_monitor(), count, own_ms, majority_ms);
             assert_eq!(speed, expected, "count={count}, own_ms={own_ms}");
+        }
+    }
+
+    #[test]
+    fn demote_later_and_for_more_excess_beside_noisy_majority() {
+        for (count, own_ms, expected) in
+            [(1000, 350, Speed::Normal), (30, 450, Speed::Normal), (47, 450, Speed::Slow)]
+        {
+            let mut monitor = create_monitor();
+            monitor.record_noise(Duration::from_millis(100), Duration::ZERO);
+            assert_eq!(run_ticks(&mut monitor, count, own_ms, 100), expected, "count={count}");
         }
     }
 
