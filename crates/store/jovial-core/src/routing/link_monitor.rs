@@ -55,7 +55,7 @@ pub struct LinkMonitor {
     unanswered_since: Option<Duration>,
     /// Of the latest direct ping with a pong.
     round_trip: Duration,
-    /// When another path first proved faster, since the direct link last had no ping outstanding.
+    /// When another path first proved faster, since the direct link last answered promptly.
     outpaced_at: Option<Duration>,
     /// Set only while the link is suspected or slower than the detour.
     detour: Option<Detour>,
@@ -160,7 +160,7 @@ impl LinkMonitor {
         (self.is_suspected, self.has_failed, self.answered_at) = (false, false, Some(now));
         self.unanswered_since = (!is_latest).then_some(sent_at + PING_INTERVAL);
         self.round_trip = now.saturating_sub(sent_at);
-        self.outpaced_at.take_if(|_| is_latest);
+        self.outpaced_at.take_if(|_| is_latest || self.round_trip < MIN_DETOUR_GAIN);
         let is_faster = |round_trip| round_trip + MIN_DETOUR_GAIN / 2 <= self.round_trip;
         self.set_detour(now, self.detour.filter(|detour| detour.round_trip.is_some_and(is_faster)));
     }
@@ -168,8 +168,11 @@ impl LinkMonitor {
     /// Records the answer through `via` to the ping of `sent_at`. Returns whether `via` is a new detour.
     pub fn record_detour(&mut self, now: Duration, via: NodeId, sent_at: Duration) -> bool {
         let (previous, round_trip) = (self.get_detour(), now.saturating_sub(sent_at));
-        let is_faster = self.is_slower_than(now, round_trip)
-            && now >= *self.outpaced_at.get_or_insert(now) + DETOUR_CONFIRMATION_DELAY;
+        // A ping that left after the first such answer shows that the peer itself is not the cause.
+        let is_faster = self.is_slower_than(now, round_trip) && {
+            let outpaced_at = *self.outpaced_at.get_or_insert(now);
+            sent_at >= outpaced_at && now >= outpaced_at + DETOUR_CONFIRMATION_DELAY
+        };
         if previous == Some(via) || is_faster {
             let detour = Detour { via, heard_at: now, round_trip: Some(round_trip) };
             self.set_detour(now, Some(detour));
@@ -216,5 +219,26 @@ impl LinkMonitor {
         is_overdue && self.suspect(now)
             || self.detour.take_if(|detour| is_silent(detour.heard_at)).is_some()
             || silent_count > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The peer stalls from 0 to 600 ms. Returns whether pongs through another node, each with the times
+    /// of its ping and of its arrival, start a detour while the direct ones are still queued.
+    fn takes_detour(pongs: &[(u64, u64)]) -> bool {
+        let (mut monitor, millis) = (LinkMonitor::new(Duration::ZERO), Duration::from_millis);
+        (0..8).for_each(|index| monitor.begin_ping(index * PING_INTERVAL));
+        pongs
+            .iter()
+            .any(|(sent, now)| monitor.record_detour(millis(*now), NodeId(1), millis(*sent)))
+    }
+
+    #[test]
+    fn take_detour_only_after_peer_has_answered_a_new_ping() {
+        assert!(!takes_detour(&[(400, 610), (500, 650), (600, 700)]));
+        assert!(takes_detour(&[(400, 610), (500, 650), (600, 700), (700, 720)]));
     }
 }

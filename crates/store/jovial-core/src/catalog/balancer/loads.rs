@@ -100,11 +100,13 @@ impl Loads {
         host_count: usize,
     ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        let mut total_cost = 0.0;
+        // The loads of a saturated cluster are only what got through.
+        let (mut total_cost, is_saturated) = (0.0, health.is_saturated());
         for placement in view.topology().partitions() {
             let initial = PartitionLoad { warm_at: now, ..PartitionLoad::default() };
             let partition = self.partitions.entry(placement.group).or_insert(initial);
-            if let Some(group) = health.get_current(now, placement.group) {
+            if let Some(group) = health.get_current(now, placement.group).filter(|_| !is_saturated)
+            {
                 // The load before a move says nothing about the load after it.
                 let period = if partition.is_moving(now) { elapsed } else { AVERAGING_PERIOD };
                 partition.period = period.min(partition.period + elapsed);

@@ -43,6 +43,8 @@ use crate::Monotonic;
 /// How long the live nodes must stay the same before partitions are added or balanced.
 const STABLE_PERIOD: Duration = Duration::from_secs(3);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after a saturation no partition moves for balance. The loads still include its backlog.
+const SATURATION_COOLDOWN: Duration = Duration::from_secs(30);
 /// How long balancing leaves a group alone after it changed it.
 const GROUP_COOLDOWN: Duration = Duration::from_secs(10);
 
@@ -53,6 +55,7 @@ pub(super) struct Balancer {
     /// Those of them that are fit.
     usable: Vec<NodeId>,
     balanced_at: Monotonic,
+    saturated_at: Option<Monotonic>,
     cells: Cells,
     /// When each group's placement last changed.
     changed_at: BTreeMap<GroupId, Monotonic>,
@@ -63,7 +66,15 @@ impl Balancer {
     pub fn new(now: Monotonic) -> Self {
         let (cells, changed_at) = Default::default();
         let (live, loads) = ((Vec::new(), now), Loads::new(now));
-        Self { live, usable: Vec::new(), balanced_at: now, cells, changed_at, loads }
+        Self {
+            live,
+            usable: Vec::new(),
+            balanced_at: now,
+            saturated_at: None,
+            cells,
+            changed_at,
+            loads,
+        }
     }
 
     fn is_stable(&self, now: Monotonic) -> bool {
@@ -85,6 +96,9 @@ impl Balancer {
         let live = Vec::from_iter(staying.iter().copied().filter(|&node| plan.is_live(node)));
         if live != self.live.0 {
             self.live = (live, now);
+        }
+        if health.is_saturated() {
+            self.saturated_at = Some(now);
         }
         self.usable.clone_from(&plan.usable);
         plan.mark_started_groups();
@@ -132,6 +146,9 @@ impl Balancer {
             self.changed_at.get(&group).is_none_or(|&changed_at| now >= changed_at + GROUP_COOLDOWN)
         };
         plan.add_read_replicas(may_change);
+        if self.saturated_at.is_some_and(|it| now < it + SATURATION_COOLDOWN) {
+            return;
+        }
         // The loads of the two ends of a move are not known yet.
         if plan.list_partitions().into_iter().any(|group| self.loads.is_moving(group)) {
             return;

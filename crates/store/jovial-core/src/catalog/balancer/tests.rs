@@ -624,6 +624,21 @@ fn spread_a_skewed_load_ahead_of_a_burst() {
     assert!(cluster.count_copied_replicas(&previous) <= 2 * 3);
 }
 
+#[test]
+fn move_nothing_for_the_load_of_an_overload_that_has_ended() {
+    let mut cluster = create_growth_cluster();
+    cluster.run_for(60);
+    let (previous, busy_percent) = (cluster.topology().clone(), cluster.busy_percent);
+    cluster.scale_load(10.0);
+    cluster.busy_percent = 95;
+    cluster.run_for(20);
+    cluster.scale_load(0.1);
+    cluster.busy_percent = busy_percent;
+    cluster.run_for(60);
+    // The noise of the loads may take one cell just past the tolerance.
+    assert!(cluster.count_copied_replicas(&previous) <= 3);
+}
+
 /// Its tables are still small, and the sources of all tenants raise the mean.
 #[test]
 fn add_read_replicas_before_scans_grow_and_none_under_saturation() {
