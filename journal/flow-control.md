@@ -1,5 +1,7 @@
 # Flow control with credits
 
+[backlogs.md](backlogs.md) has since changed the order of a client's queue and the latencies that a leader compares.
+
 ## Problem
 
 Three nodes on one core ran at 60% of their peak. Five times that load for 10 s cut goodput to 3% of the peak, and a minute later it had not

@@ -79,6 +79,7 @@ impl DataPlane {
     }
 
     pub(super) fn refuse_expired_requests(&mut self, now: Monotonic) {
+        self.queue.review_limits(now, self.link.topology().nodes.len());
         for (caller, leader) in self.queue.take_expired(now) {
             let message = format!("node {leader} has had no capacity for half of the timeout");
             self.outbox.reject(caller, Rejection::Failed(Error::overloaded(message, RETRY_AFTER)));
@@ -101,6 +102,7 @@ impl DataPlane {
     pub(super) fn send_grants(&mut self, now: Monotonic) {
         let grants = &mut self.admission.grants;
         grants.has_backlog = self.replicas.is_near_backlog();
+        grants.is_log_nearly_full = self.replicas.is_log_nearly_full();
         grants.has_spare_cpu = SPARE_CPU_BUSY_PERCENTS.contains(&self.link.usage().busy_percent);
         grants.sync_latency = self.replicas.get_sync_latency();
         for gateway in grants.update_grant(now, self.link.timeline().get_min_round_trip()) {
@@ -116,11 +118,15 @@ impl DataPlane {
         result: &Result<DataResponse, Rejection>,
     ) {
         self.admission.release_request(now, caller, matches!(result, Ok(DataResponse::Outcome(_))));
-        if let Some(Ticket { flow, started_at, .. }) = self.queue.release_request(caller)
-            && let (WorkClass::Write, Ok(DataResponse::Outcome(Outcome::Committed(_)))) =
-                (flow.class, result)
+        let Some(ticket) = self.queue.release_request(caller).filter(|_| result.is_ok()) else {
+            return;
+        };
+        self.queue.record_success(now, &ticket);
+        if let (WorkClass::Write, Ok(DataResponse::Outcome(Outcome::Committed(_)))) =
+            (ticket.flow.class, result)
         {
-            self.admission.grants.record_forwarded_write(flow.key, now.saturating_sub(started_at));
+            let latency = now.saturating_sub(ticket.started_at);
+            self.admission.grants.record_forwarded_write(ticket.flow.key, latency);
         }
     }
 

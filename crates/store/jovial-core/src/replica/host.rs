@@ -469,10 +469,18 @@ impl ReplicaHost {
             || self.is_log_full(group, 5 * self.log_budget.get_limit_bytes() / 4)
     }
 
-    /// Returns whether checkpoints or syncs are behind, so that `is_backlogged` would soon hold for some group.
+    /// Returns whether checkpoints or syncs are behind, so that the logs exceed their target size.
     pub fn is_near_backlog(&self) -> bool {
-        let target_bytes = self.log_budget.get_target_bytes();
-        self.log_bytes > target_bytes || self.sync_queue.unsynced_bytes() > target_bytes / 8 * 3
+        self.exceeds_log_budget(self.log_budget.get_target_bytes())
+    }
+
+    /// Returns whether `is_backlogged` would soon hold for some group.
+    pub fn is_log_nearly_full(&self) -> bool {
+        self.exceeds_log_budget(self.log_budget.get_limit_bytes())
+    }
+
+    fn exceeds_log_budget(&self, budget_bytes: usize) -> bool {
+        self.log_bytes > budget_bytes || self.sync_queue.unsynced_bytes() > budget_bytes / 8 * 3
     }
 
     /// Sets the resident memory of the process, as a share of its limit, and the multiple of

@@ -3,6 +3,8 @@
 //! All gateways get the same [`Grant`], and those that need less leave the rest to the others. A
 //! leader that keeps up grants the default and sends nothing. journal/flow-control.md has the measurements.
 
+mod usual;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use jovial_proto::WorkClass;
 use jovial_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use self::usual::{Activity, Interference, UsualLatency, UsualRate, is_limit_unused};
 use super::charge::Charge;
 use crate::Monotonic;
 
@@ -19,30 +22,30 @@ pub const RATE_PERIOD: Duration = Duration::from_millis(50);
 /// A leader is saturated if three quarters of its writes take this much more than twice the base latency.
 /// A node reaches its peak only with large batches, which take far longer than its base latency.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// Bulk work, or a dominant tenant, may add this much to the slowest tenth of the other tenants' writes,
-/// or double their usual latency. On a busy machine that varies by far more than this from one interval to the next.
-const MAX_INTERFERENCE_DELAY: Duration = Duration::from_millis(8);
+/// Small writes are held below their usual rate only at this many times that latency, which has another cause.
+const USUAL_RATE_LATENCY_FACTOR: f64 = 1.5;
 /// Bulk writes are limited for their own sake once they take this long.
 const MAX_BULK_LATENCY: Duration = Duration::from_millis(400);
-/// The base latency is the lowest that was seen. It rises to the lowest of such a period among the
-/// writes that began with the least work in flight, since the others would raise it without end.
-const BASE_LATENCY_PERIOD: Duration = Duration::from_secs(1);
-/// Other leaders' load can raise the base latency. It counts up to this plus two round trips and
-/// `SYNCS_PER_WRITE` syncs, which a lower load would not shorten.
-const MAX_BASE_LATENCY: Duration = Duration::from_millis(100);
+/// The base latency is that of the writes which begin with the least work in flight. Other leaders' load can raise it,
+/// so it counts up to this plus two round trips and `SYNCS_PER_WRITE` syncs, which a lower load would not shorten.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(60);
 /// A write waits for the sync in progress and for its own, and the measured duration is a lower bound.
 const SYNCS_PER_WRITE: u32 = 3;
 /// All gateways together may always have this cost in flight, and each one `MIN_LIMIT`.
 const MIN_TOTAL_COST: u64 = 256;
 const MIN_LIMIT: u64 = 32;
+/// A latency is measured up to this many times a least limit. At the least alone, that would end as soon as the limit grew.
+const LOW_LIMIT_FACTOR: u64 = 2;
 /// One gateway's least `Grant::bulk`, which is about 3 MB of writes a second, and its most.
 const BULK_LIMITS: (u64, u64) = (16, 8192);
 /// The rate of bulk work in a `RATE_PERIOD` is this many times `Grant::bulk`.
 const BULK_RATE_FACTOR: u64 = 10;
-/// On a saturated node, reads get the cost of its small writes divided by this.
+/// On a saturated node, reads and scans get the cost of its small writes divided by this.
 const WRITES_PER_READ: f64 = 2.0;
 /// While reads have this many times that share, they alone are reduced.
 const MIN_READ_EXCESS: f64 = 1.25;
+/// Unless the latency is far too high, one interval divides their rate by this at most, so that a brief wait of writes costs them little.
+const MAX_READ_REDUCTION: f64 = 1.5;
 /// A gateway gets grants for this long after its latest request.
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A grant that has changed by less than an eighth is repeated at this interval.
@@ -65,16 +68,20 @@ pub struct Grant {
     pub total: u64,
     /// In flight, for one flow of those, beyond the cost of all others.
     pub dominant: u64,
-    /// In flight, for all bulk writes together, and for each tenant's wide listens. See `get_bulk_rate`.
+    /// In flight, for all bulk writes together, and for each tenant's wide listens. See `get_rate`.
     pub bulk: u64,
-    /// The rate of key-range reads.
+    /// The rate of key-range reads, and separately the highest of scans.
     pub read_rate: u64,
 }
 
 impl Grant {
-    /// Returns the rate of bulk writes, and that of scans. Even one request at a time can saturate a disk.
-    pub fn get_bulk_rate(&self) -> u64 {
-        BULK_RATE_FACTOR * self.bulk
+    /// Returns the rate of a `class` that has one. Even one bulk request at a time can saturate a disk.
+    pub fn get_rate(&self, class: WorkClass) -> u64 {
+        match class {
+            WorkClass::Read => self.read_rate,
+            WorkClass::Scan => self.read_rate.min(BULK_RATE_FACTOR * self.bulk),
+            _ => BULK_RATE_FACTOR * self.bulk,
+        }
     }
 
     fn list_limits(&self) -> [u64; 4] {
@@ -95,7 +102,7 @@ pub struct Work {
     gateway: NodeId,
     charge: Charge,
     admitted_at: Monotonic,
-    /// No more was in flight than a leader always grants.
+    /// Little more was in flight than a leader always grants.
     is_unloaded: bool,
 }
 
@@ -107,6 +114,7 @@ struct GatewayLoad {
     peak: [u64; 2],
     used_at: Monotonic,
     reads: Rate,
+    scans: Rate,
     bulk: Rate,
 }
 
@@ -128,7 +136,7 @@ impl Rate {
 }
 
 /// The demand of an interval. A limit is compared with the highest of one gateway.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Demand {
     /// In the units of the fields of `Grant`.
     total: u64,
@@ -136,30 +144,9 @@ struct Demand {
     read_rate: f64,
     /// Of all gateways.
     read_rate_sum: f64,
-}
-
-/// The 90th percentile of the other tenants' writes when some work cannot be its cause.
-#[derive(Default)]
-struct UsualLatency(Duration);
-
-impl UsualLatency {
-    /// Returns `tail` divided by its target, or 0 if the work is absent. `is_least` tells that its limit cannot shrink.
-    fn measure_excess(
-        &mut self,
-        (tail, base): (Option<Duration>, Duration),
-        is_present: bool,
-        is_least: bool,
-    ) -> f64 {
-        let Some(tail) = tail else { return 0.0 };
-        let target = (base.max(self.0) + MAX_INTERFERENCE_DELAY).max(2 * self.0);
-        if !is_present || is_least {
-            self.0 = (7 * self.0 + tail) / 8;
-        } else if tail < self.0 {
-            // The work's own backlog of flushes may have raised it.
-            self.0 = (31 * self.0 + tail) / 32;
-        }
-        if is_present { tail.div_duration_f64(target) } else { 0.0 }
-    }
+    /// As in `UsualRate`.
+    are_writes_elevated: bool,
+    are_reads_elevated: bool,
 }
 
 /// The latest latencies of an interval.
@@ -191,11 +178,20 @@ struct Interval {
     majority: Samples,
     /// Like `others`, for the writes that this node forwarded. It shares their leaders' load as a replica.
     forwarded: Samples,
+    /// Of the small writes that began with the least work in flight.
+    unloaded: Samples,
     bulk_writes: Samples,
     bulk_cost: u64,
+    read_cost: u64,
     write_cost: u64,
     majority_cost: u64,
     majority_count: u64,
+}
+
+impl Interval {
+    fn has_dominant_tenant(&self) -> bool {
+        2 * self.majority_cost > self.write_cost && self.majority_cost >= MIN_INTERFERING_COST
+    }
 }
 
 /// The first and the latest time at which a condition held, with no gap of half of `SATURATION_DURATION`.
@@ -222,8 +218,10 @@ impl Episode {
 pub struct GrantController {
     /// How long a sync of this node's log takes.
     pub sync_latency: Duration,
-    /// Whether a log is near its memory limit, at which it would refuse every tenant's rows.
+    /// Whether the logs exceed their target size, above which bulk writes wait for checkpoints.
     pub has_backlog: bool,
+    /// Whether a log is near its memory limit, at which it would refuse every tenant's rows.
+    pub is_log_nearly_full: bool,
     /// Whether the data thread is idle so often that no tenant's requests queue behind another's.
     pub has_spare_cpu: bool,
     grant: Grant,
@@ -241,24 +239,35 @@ pub struct GrantController {
     majority_tenant: u64,
     /// The sum of the gateways' `in_flight`.
     in_flight: [u64; 2],
-    base_latency: Option<Duration>,
-    /// The lowest latency of unloaded work in the current `BASE_LATENCY_PERIOD`, and when that began.
-    next_base_latency: (Option<Duration>, Monotonic),
+    /// The small writes in flight. Each gives a latency when it ends.
+    pending_write_count: usize,
+    /// When a bulk write last arrived.
+    bulk_writes: Episode,
+    base_latency: UsualLatency,
     writes: Rate,
-    latency_without_dominant: UsualLatency,
-    latency_without_bulk: UsualLatency,
+    usual_writes: UsualRate,
+    usual_reads: UsualRate,
+    dominant: Interference,
+    bulk: Interference,
     /// Of `grant.total` being nearly used up.
     saturation: Episode,
     backlog: Episode,
 }
 
-/// Returns the next value of `limit`. `excess` is the measured latency divided by its target.
+/// Returns a larger `limit`. It grows by less as `excess`, the latency divided by its target, approaches 1.
+fn raise_limit(limit: u64, excess: f64) -> u64 {
+    limit + (limit as f64 * ((1.0 - excess) / 2.0).clamp(1.0 / 16.0, 1.0 / 4.0)).ceil() as u64
+}
+
+/// Returns the next value of `limit`.
 fn adjust_limit(limit: u64, excess: f64, used: u64, (min, max): (u64, u64)) -> u64 {
     let limit = if excess > 1.0 {
-        // A gateway also counts the time on its link, so it has more in flight than `used`.
-        (limit.min(2 * used) as f64 / excess.min(2.0)) as u64
+        // Below this, one tenant may be waiting with half of the limit.
+        let is_far_too_high = excess >= 2.0 || is_limit_unused(limit, 2 * used);
+        let limit = if is_far_too_high { limit.min(2 * used) } else { limit };
+        (limit as f64 / excess.min(2.0)) as u64
     } else {
-        limit + limit.div_ceil(if excess < 0.5 { 4 } else { 16 })
+        raise_limit(limit, excess)
     };
     limit.max(min).min(max)
 }
@@ -278,10 +287,17 @@ impl GrantController {
         let (load, class) = (self.gateways.entry(gateway).or_default(), charge.flow.class);
         load.used_at = now;
         match class {
-            WorkClass::Read => load.reads.interval_cost += charge.get_rate_cost(),
+            WorkClass::Read => {
+                load.reads.interval_cost += charge.get_rate_cost();
+                self.interval.read_cost += charge.get_rate_cost();
+            }
             _ if class.is_bulk() => {
                 load.bulk.interval_cost += charge.get_rate_cost();
                 self.interval.bulk_cost += charge.cost;
+                if class == WorkClass::Scan {
+                    load.scans.interval_cost += charge.get_rate_cost();
+                    self.interval.read_cost += charge.get_rate_cost();
+                }
             }
             _ => self.writes.interval_cost += charge.cost,
         }
@@ -302,7 +318,10 @@ impl GrantController {
             } else {
                 (*tenant, *lead) = (charge.flow.key, charge.cost - *lead);
             }
-            if class == WorkClass::Write {
+            if class == WorkClass::BulkWrite {
+                self.bulk_writes.extend(now);
+            } else {
+                self.pending_write_count += 1;
                 self.interval.write_cost += charge.cost;
                 let count = u64::from(self.majority_tenant == charge.flow.key);
                 self.interval.majority_cost += count * charge.cost;
@@ -310,10 +329,19 @@ impl GrantController {
             }
         }
         let min_total = self.get_min_total();
-        let is_unloaded = self.in_flight[0] < min_total * self.gateways.len() as u64
-            && (self.in_flight[1] == 0 || self.grant.total <= min_total);
+        let is_unloaded = self.grant.total <= LOW_LIMIT_FACTOR * min_total
+            || self.in_flight[1] == 0 && self.in_flight[0] < min_total * self.gateways.len() as u64;
         self.in_flight[index] += charge.cost;
         Some(Work { gateway, charge, admitted_at: now, is_unloaded })
+    }
+
+    /// Returns whether `charge` is that of a bulk write which must wait for checkpoints.
+    pub fn check_backlog(&mut self, now: Monotonic, charge: Charge) -> bool {
+        let must_wait = self.has_backlog && charge.flow.class == WorkClass::BulkWrite;
+        if must_wait {
+            self.bulk_writes.extend(now);
+        }
+        must_wait
     }
 
     fn get_min_total(&self) -> u64 {
@@ -326,6 +354,7 @@ impl GrantController {
         self.in_flight[usize::from(flow.class.is_bulk())] -= cost;
         let load = self.gateways.get_mut(&gateway).expect("a gateway with work in flight is kept");
         load.in_flight[usize::from(flow.class.is_bulk())] -= cost;
+        self.pending_write_count -= usize::from(flow.class == WorkClass::Write);
         let latency = now.saturating_sub(admitted_at);
         let samples = match flow.class {
             // A repeated part gets its earlier vote at once.
@@ -336,10 +365,8 @@ impl GrantController {
             _ => return,
         };
         samples.add_latency(latency);
-        let lower = |lowest: Option<Duration>| Some(lowest.map_or(latency, |it| it.min(latency)));
-        self.base_latency = lower(self.base_latency);
         if is_unloaded && flow.class == WorkClass::Write {
-            self.next_base_latency.0 = lower(self.next_base_latency.0);
+            self.interval.unloaded.add_latency(latency);
         }
     }
 
@@ -350,13 +377,21 @@ impl GrantController {
         }
     }
 
-    fn get_base_latency(&mut self, now: Monotonic, round_trip: Duration) -> Duration {
-        if now >= self.next_base_latency.1 + BASE_LATENCY_PERIOD {
-            self.base_latency = self.next_base_latency.0.or(self.base_latency);
-            self.next_base_latency = (None, now);
-        }
+    /// Returns the base latency. `latency` is that of all small writes in `interval`.
+    fn update_base_latency(
+        &mut self,
+        interval: &mut Interval,
+        latency: Option<Duration>,
+        (duration, round_trip): (Duration, Duration),
+    ) -> Duration {
         let max_latency = MAX_BASE_LATENCY + 2 * round_trip + SYNCS_PER_WRITE * self.sync_latency;
-        self.base_latency.unwrap_or(round_trip).min(max_latency)
+        // The lowest latency would not do: on a busy machine it is a fraction of the typical one.
+        match (interval.unloaded.get_percentile(25), latency) {
+            (Some(it), _) => self.base_latency.record_measurement(it.min(max_latency)),
+            (None, Some(it)) => self.base_latency.record_upper_bound(it, duration),
+            (None, None) => {}
+        }
+        self.base_latency.mean().max(round_trip)
     }
 
     /// Adjusts the grant if that is due. Returns the gateways that must be sent it. `round_trip` is
@@ -368,66 +403,101 @@ impl GrantController {
         let duration = now - std::mem::replace(&mut self.updated_at, now);
         (self.majority_tenant, self.vote.1) = (self.vote.0, self.vote.1 / 2);
         let mut interval = std::mem::take(&mut self.interval);
-        let demand = self.measure_demand(now, duration);
-        let base = 2 * self.get_base_latency(now, round_trip);
+        let demand = self.measure_demand(now, duration, &interval);
         let write_rate = self.writes.update_mean(duration);
         // A dominant tenant's writes may wait for each other's keys while the node is idle.
         let latency = interval.others.get_percentile(25).or(interval.majority.get_percentile(25));
-        if 2 * demand.total >= self.grant.total && self.grant.total < self.max_grant.total {
+        let base = 2 * self.update_base_latency(&mut interval, latency, (duration, round_trip));
+        if !is_limit_unused(self.grant.total, demand.total)
+            && self.grant.total < self.max_grant.total
+        {
             self.saturation.extend(now);
         }
         if self.has_backlog {
             self.backlog.extend(now);
         }
-        let is_stalled = latency.is_none() && self.in_flight[0] > 0;
+        let do_all_writes_wait = self.saturation.is_recent(now, 4 * UPDATE_INTERVAL);
+        let does_dominant_tenant_wait =
+            interval.has_dominant_tenant() && self.grant.dominant <= LOW_LIMIT_FACTOR * MIN_LIMIT;
+        let do_writes_wait = do_all_writes_wait || does_dominant_tenant_wait;
+        if do_writes_wait {
+            // Reads that used to be harmless must not keep their rate at the expense of writes.
+            self.usual_reads.decay_rate(duration);
+        }
+        let is_stalled = latency.is_none() && self.pending_write_count > 0;
         if !is_stalled {
             let excess = latency.unwrap_or_default().div_duration_f64(base + MAX_QUEUE_DELAY);
-            self.adjust_small_limits(now, excess, &demand, write_rate);
+            if excess <= 1.0 && !do_writes_wait {
+                self.usual_writes.record_interval(interval.write_cost, duration);
+                if is_limit_unused(self.grant.read_rate, demand.read_rate as u64) {
+                    self.usual_reads.record_interval(interval.read_cost, duration);
+                }
+            }
+            self.adjust_small_limits(now, excess, &demand, (write_rate, do_writes_wait));
         }
-        self.adjust_interfering_limits(&mut interval, base, &demand);
+        self.adjust_interfering_limits((now, duration), &mut interval, base, &demand);
+        if self.grant != self.max_grant && now.as_secs() != (now - duration).as_secs() {
+            tracing::debug!(grant = ?self.grant, ?demand, write_rate, ?latency, ?base, "limiting requests");
+        }
         self.list_recipients(now)
     }
 
     /// Ends the interval of each gateway, which has lasted for `duration`.
-    fn measure_demand(&mut self, now: Monotonic, duration: Duration) -> Demand {
+    fn measure_demand(
+        &mut self,
+        now: Monotonic,
+        duration: Duration,
+        interval: &Interval,
+    ) -> Demand {
         self.gateways.retain(|_, it| it.in_flight != [0; 2] || now < it.used_at + GATEWAY_TIMEOUT);
-        let mut demand = Demand::default();
+        let mut demand = Demand {
+            are_writes_elevated: self.usual_writes.charge_interval(interval.write_cost, duration),
+            are_reads_elevated: self.usual_reads.charge_interval(interval.read_cost, duration),
+            ..Demand::default()
+        };
         for load in self.gateways.values_mut() {
             let [total, bulk] = std::mem::replace(&mut load.peak, load.in_flight);
-            let (read_rate, bulk_rate) =
-                (load.reads.update_mean(duration), load.bulk.update_mean(duration));
+            let [read_rate, scan_rate, bulk_rate] =
+                [&mut load.reads, &mut load.scans, &mut load.bulk]
+                    .map(|it| it.update_mean(duration));
             demand.total = demand.total.max(total);
             demand.bulk = demand.bulk.max(bulk).max(bulk_rate as u64 / BULK_RATE_FACTOR);
-            demand.read_rate = demand.read_rate.max(read_rate);
-            demand.read_rate_sum += read_rate;
+            demand.read_rate = demand.read_rate.max(read_rate).max(scan_rate);
+            demand.read_rate_sum += read_rate + scan_rate;
         }
         demand
     }
 
-    /// Adjusts `total` and `read_rate` to the `excess` of the latency. Reads above their share give way first.
+    /// Adjusts `total` and `read_rate` to the `excess` of the latency. Elevated reads above their share give way first.
     fn adjust_small_limits(
         &mut self,
         now: Monotonic,
         excess: f64,
         demand: &Demand,
-        write_rate: f64,
+        (write_rate, do_writes_wait): (f64, bool),
     ) {
         let (previous, max) = (self.grant, self.max_grant);
+        let read_share = (write_rate / WRITES_PER_READ).max(MIN_LIMIT as f64);
         let read_excess =
-            demand.read_rate_sum / (write_rate / WRITES_PER_READ).max(MIN_LIMIT as f64);
-        let do_writes_wait = self.saturation.is_recent(now, 4 * UPDATE_INTERVAL);
+            if demand.are_reads_elevated { demand.read_rate_sum / read_share } else { 0.0 };
         let do_reads_give_way = !do_writes_wait && excess > 1.0 && read_excess > MIN_READ_EXCESS;
         if !do_reads_give_way {
             let limits = (self.get_min_total(), max.total);
+            let excess = if demand.are_writes_elevated {
+                excess
+            } else {
+                excess / USUAL_RATE_LATENCY_FACTOR
+            };
             self.grant.total = adjust_limit(previous.total, excess, demand.total, limits);
         }
         let read_excess = if do_writes_wait { read_excess } else { read_excess.min(excess.sqrt()) };
         self.grant.read_rate = if read_excess > 1.0 {
-            previous.read_rate.min((demand.read_rate / read_excess) as u64).max(1)
+            let divisor = read_excess.min(MAX_READ_REDUCTION.max(excess.sqrt()));
+            previous.read_rate.min((demand.read_rate / divisor) as u64).max(1)
         } else {
-            // A rate above the capacity adds to the queue for as long as it lasts, so one that is in use grows slowly.
+            // A rate above the capacity adds to the queue for as long as it lasts, so an elevated one grows slowly.
             let is_in_use = 2.0 * demand.read_rate >= previous.read_rate as f64;
-            (previous.read_rate + previous.read_rate.div_ceil(if is_in_use { 16 } else { 4 }))
+            raise_limit(previous.read_rate, f64::from(is_in_use && demand.are_reads_elevated))
                 .min(max.read_rate)
         };
         if self.grant.total < previous.total
@@ -440,42 +510,48 @@ impl GrantController {
     /// Adjusts `dominant` and `bulk` to the latency of the other tenants' writes.
     fn adjust_interfering_limits(
         &mut self,
+        (now, duration): (Monotonic, Duration),
         interval: &mut Interval,
         base: Duration,
         demand: &Demand,
     ) {
         let (previous, max) = (self.grant, self.max_grant);
         let tail = interval.others.get_percentile(90).or(interval.forwarded.get_percentile(90));
-        let backlog_excess = if self.has_backlog { 2.0 } else { 0.0 };
 
-        let has_dominant_tenant = 2 * interval.majority_cost > interval.write_cost
-            && interval.majority_cost >= MIN_INTERFERING_COST;
-        let is_least = previous.dominant.min(demand.total) <= MIN_LIMIT;
+        let activity = Activity {
+            duration,
+            cost: interval.majority_cost,
+            is_present: interval.has_dominant_tenant(),
+            is_least: previous.dominant <= LOW_LIMIT_FACTOR * MIN_LIMIT,
+            is_unlimited: is_limit_unused(previous.dominant, demand.total),
+        };
+        let excess = self.dominant.measure_excess(tail, base, activity);
         // Otherwise a slow sync would count against the tenant, and its limit would shrink for nothing.
         let can_cause_delay = !self.has_spare_cpu
             || interval.majority_cost >= MIN_LARGE_WRITE_COST * interval.majority_count;
-        let excess = self.latency_without_dominant.measure_excess(
-            (tail, base),
-            has_dominant_tenant,
-            is_least,
-        );
         let excess = if can_cause_delay { excess } else { excess.min(1.0) };
-        let excess = if has_dominant_tenant { excess.max(backlog_excess) } else { excess };
+        let excess = if activity.is_present && self.is_log_nearly_full { 2.0 } else { excess };
         self.grant.dominant =
             adjust_limit(previous.dominant, excess, demand.total, (MIN_LIMIT, max.dominant));
 
-        let has_bulk_work = interval.bulk_cost.max(demand.bulk) >= MIN_INTERFERING_COST;
-        let is_least = previous.bulk <= 2 * BULK_LIMITS.0;
-        let excess =
-            self.latency_without_bulk.measure_excess((tail, base), has_bulk_work, is_least);
+        // Scans have the same limit, and add nothing to a log.
+        let must_wait = self.has_backlog && self.bulk_writes.is_recent(now, GATEWAY_TIMEOUT);
+        let activity = Activity {
+            duration,
+            cost: interval.bulk_cost,
+            is_present: interval.bulk_cost.max(demand.bulk) >= MIN_INTERFERING_COST,
+            is_least: previous.bulk <= LOW_LIMIT_FACTOR * BULK_LIMITS.0,
+            is_unlimited: is_limit_unused(previous.bulk, demand.bulk),
+        };
+        let excess = self.bulk.measure_excess(tail, base, activity);
         let own_latency = interval.bulk_writes.get_percentile(25);
-        if tail.or(own_latency).is_some() || self.in_flight[1] == 0 || self.has_backlog {
+        if tail.or(own_latency).is_some() || self.in_flight[1] == 0 || must_wait {
             let own_excess =
                 own_latency.unwrap_or_default().div_duration_f64(base + MAX_BULK_LATENCY);
-            let excess = excess.max(own_excess).max(backlog_excess);
+            let excess = if must_wait { 2.0 } else { excess.max(own_excess) };
             // Only a limit that is in use exceeds the default.
             let max_limit =
-                (4 * demand.bulk).max(previous.bulk / 8 * 7).clamp(max.bulk, BULK_LIMITS.1);
+                (5 * demand.bulk).max(previous.bulk / 8 * 7).clamp(max.bulk, BULK_LIMITS.1);
             self.grant.bulk =
                 adjust_limit(previous.bulk, excess, demand.bulk, (BULK_LIMITS.0, max_limit));
         }

@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 use crate::gateway::Flow;
 
@@ -205,7 +208,7 @@ fn widen_bulk_limit_again_if_least_limit_does_not_help_others() {
 fn limit_bulk_writes_and_dominant_tenant_before_log_is_full() {
     for (class, cost) in [(WorkClass::Write, 4), (WorkClass::BulkWrite, 256)] {
         let mut model = Model::new(2, 100);
-        model.controller.has_backlog = true;
+        (model.controller.has_backlog, model.controller.is_log_nearly_full) = (true, true);
         model.run_load(class, 1, cost);
         let Grant { total, dominant, bulk, .. } = model.controller.grant();
         assert_eq!(total, Grant::default().total);
@@ -262,4 +265,168 @@ fn keep_dominant_share_while_latency_of_others_varies_for_other_reasons() {
     model.noise = Duration::from_millis(100);
     let summary = model.run_load(WorkClass::Write, 1, 4);
     assert!(summary.busy_percent >= 90, "{summary:?}");
+}
+
+/// Open-loop flows on a leader with capacity to spare, whose latency varies as on a shared machine.
+struct NoisyLeader {
+    controller: GrantController,
+    now: Monotonic,
+    random: ChaCha8Rng,
+    /// The latency of the writes that begin now, and when it changes.
+    latency: (Duration, Monotonic),
+    /// Multiplies the latency of the leader and of its links.
+    slowdown: u32,
+    /// When each write ends at the leader, and when its gateway learns of that.
+    in_flight: Vec<(Monotonic, Work)>,
+    answers: Vec<(Monotonic, usize)>,
+    /// Of the dominant tenant, at each gateway.
+    used_costs: [u64; Self::GATEWAY_COUNT],
+    /// The waiting writes of that tenant, reads and pages of scans.
+    backlogs: [u64; 3],
+    /// What the rates of reads and scans still allow.
+    allowances: [u64; 2],
+}
+
+impl NoisyLeader {
+    const GATEWAY_COUNT: usize = 16;
+    const COST: u64 = 4;
+
+    fn new() -> Self {
+        Self {
+            controller: GrantController::new(Grant::default().total),
+            now: Monotonic::ZERO,
+            random: ChaCha8Rng::seed_from_u64(1),
+            latency: Default::default(),
+            slowdown: 1,
+            in_flight: Vec::new(),
+            answers: Vec::new(),
+            used_costs: Default::default(),
+            backlogs: [0; 3],
+            allowances: [0; 2],
+        }
+    }
+
+    fn start_work(&mut self, gateway: usize, (class, key): (WorkClass, u64), cost: u64) {
+        let charge = Charge { flow: Flow { class, key }, cost };
+        let work = self.controller.begin_work(self.now, NodeId(gateway as u32), charge);
+        let latency = self.latency.0.mul_f64(self.random.random_range(0.1..1.9));
+        self.in_flight.extend(work.map(|work| (self.now + latency, work)));
+    }
+
+    /// Offers `rate` writes of the dominant tenant and one read in each millisecond, and a page of a scan in
+    /// four. Returns the longest wait of each for credits, in milliseconds.
+    fn run_load(&mut self, duration_ms: u64, rate: u64) -> [u64; 3] {
+        let mut max_waits = [0; 3];
+        for step in 0..duration_ms {
+            self.now += STEP;
+            if self.now >= self.latency.1 {
+                // Half of the episodes add under 10 ms, and one in fifty over 250 ms.
+                let noise = 15.0 / self.random.random_range(0.01..1.0f64).powf(0.75) - 15.0;
+                let latency = 30.0 * f64::from(self.slowdown) + noise;
+                let duration = STEP * self.random.random_range(20..300);
+                self.latency = (STEP.mul_f64(latency), self.now + duration);
+            }
+            for (_, work) in self.in_flight.extract_if(.., |(at, _)| *at <= self.now) {
+                self.controller.finish_work(self.now, work, true);
+            }
+            for (_, gateway) in self.answers.extract_if(.., |(at, _)| *at <= self.now) {
+                self.used_costs[gateway] -= Self::COST;
+            }
+            self.controller.update_grant(self.now, STEP);
+            let grant = self.controller.grant();
+            if step % 4 == 0 {
+                self.start_work(0, (WorkClass::Write, 2 + step), Self::COST);
+            }
+            let arrivals = [rate, 1, u64::from(step % 4 == 0)];
+            (0..3).for_each(|index| self.backlogs[index] += arrivals[index]);
+            for gateway in (0..4 * Self::GATEWAY_COUNT).map(|it| (it + 5 * step as usize) % 16) {
+                let limit = grant.dominant.min(grant.total / 2);
+                if self.backlogs[0] > 0 && self.used_costs[gateway] < limit {
+                    self.start_work(gateway, (WorkClass::Write, 1), Self::COST);
+                    self.answers
+                        .push((self.now + self.latency.0 + 30 * STEP * self.slowdown, gateway));
+                    self.used_costs[gateway] += Self::COST;
+                    self.backlogs[0] -= 1;
+                }
+            }
+            let lanes = [
+                (WorkClass::Read, grant.read_rate, 4),
+                (WorkClass::Scan, grant.get_rate(WorkClass::Scan), 64),
+            ];
+            for (index, (class, rate, cost)) in lanes.into_iter().enumerate() {
+                let period = RATE_PERIOD.as_millis() as u64;
+                self.allowances[index] =
+                    (self.allowances[index] + rate).min(period * rate.max(cost));
+                while self.backlogs[index + 1] > 0 && self.allowances[index] >= period * cost {
+                    self.start_work(0, (class, 1), cost);
+                    self.allowances[index] -= period * cost;
+                    self.backlogs[index + 1] -= 1;
+                }
+            }
+            let waits = [self.backlogs[0] / rate, self.backlogs[1], 4 * self.backlogs[2]];
+            max_waits = std::array::from_fn(|index| max_waits[index].max(waits[index]));
+        }
+        max_waits
+    }
+}
+
+#[test]
+fn delay_no_steady_work_for_latency_that_it_does_not_cause() {
+    let mut leader = NoisyLeader::new();
+    leader.run_load(15_000, 2);
+    assert_eq!(leader.run_load(30_000, 2), [0; 3]);
+}
+
+#[test]
+fn carry_burst_of_dominant_tenant_while_whole_cluster_is_slow() {
+    let mut leader = NoisyLeader::new();
+    leader.run_load(15_000, 2);
+    leader.slowdown = 8;
+    let [write_wait_ms, ..] = leader.run_load(15_000, 6);
+    assert!(write_wait_ms < 300, "write_wait_ms={write_wait_ms}");
+}
+
+/// Starts scans of `cost` in each interval of 10 s, as far as the grant allows. Returns their last rate.
+fn run_scans(model: &mut Model, cost: u64, mut run_interval: impl FnMut(&mut Model)) -> u64 {
+    for _ in 0..200 {
+        let rate = cost.min(model.controller.grant().get_rate(WorkClass::Scan));
+        let charge = Charge { flow: Flow { class: WorkClass::Scan, key: 1 }, cost: 1 };
+        (0..rate).for_each(|_| _ = model.controller.begin_work(model.now, NodeId(1), charge));
+        run_interval(model);
+        model.now += UPDATE_INTERVAL;
+        model.controller.update_grant(model.now, Duration::ZERO);
+    }
+    cost.min(model.controller.grant().get_rate(WorkClass::Scan))
+}
+
+#[test]
+fn limit_no_scan_for_backlog_of_log() {
+    let mut model = Model::new(2, 100);
+    model.controller.has_backlog = true;
+    assert_eq!(run_scans(&mut model, 2000, |_| {}), 2000);
+}
+
+#[test]
+fn hold_scans_to_share_of_reads_while_writes_wait() {
+    let mut model = Model::new(2, 100);
+    assert_eq!(run_scans(&mut model, 2000, |_| {}), 2000);
+    model.controller.is_log_nearly_full = true;
+    let commit_writes = |model: &mut Model| {
+        let charge = Charge { flow: Flow { class: WorkClass::Write, key: 1 }, cost: 4 };
+        for _ in 0..25 {
+            let work = model.controller.begin_work(model.now, NodeId(1), charge).unwrap();
+            model.controller.finish_work(model.now + STEP, work, true);
+        }
+    };
+    let rate = run_scans(&mut model, 2000, commit_writes);
+    assert!((25..=60).contains(&rate), "rate={rate}");
+}
+
+#[test]
+fn restore_read_rate_beside_requests_that_give_no_latency() {
+    let mut model = Model::new(2, 100);
+    model.controller.grant.read_rate = 1;
+    model.start_work(WorkClass::Maintenance, 1, 1);
+    run_scans(&mut model, 0, |_| {});
+    assert_eq!(model.controller.grant().read_rate, Grant::default().read_rate);
 }

@@ -110,7 +110,7 @@ impl LeaderAdmission {
             _ => None,
         };
         let charge = charge.filter(|_| coordinated.is_none());
-        charge.map_or(Ok(()), |charge| self.check_backlog(charge))?;
+        charge.map_or(Ok(()), |charge| self.check_backlog(now, charge))?;
         if !is_deferrable && self.must_check_rows(now, catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
@@ -122,7 +122,13 @@ impl LeaderAdmission {
         }
         self.coordinated.extend(coordinated.map(|id| (id, caller)));
         let gateway = caller.gateway.unwrap_or(self.node);
-        let work = charge.and_then(|charge| self.grants.begin_work(now, gateway, charge));
+        let work = charge.and_then(|mut charge| {
+            // The read of a read-then-write queues with the writes, but tells nothing about the log.
+            if matches!(request, DataRequest::Read(_)) && charge.flow.class == WorkClass::Write {
+                charge.flow.class = WorkClass::Read;
+            }
+            self.grants.begin_work(now, gateway, charge)
+        });
         if let Some(replaced) = self.requests.insert(caller, Admitted { permit, work, deadline }) {
             self.finish_work(now, replaced, false);
         }
@@ -148,7 +154,7 @@ impl LeaderAdmission {
         }
         let part_bytes = measure_encoded_bytes(part);
         let charge = get_part_charge(catalog, part, part_bytes);
-        self.check_backlog(charge)?;
+        self.check_backlog(now, charge)?;
         // A process has one lease, which here stands for its connection.
         let (key, byte_count) = (!id.lease.0, part_bytes + REQUEST_OVERHEAD_BYTES);
         let permit = self.admission.admit_excluding(key, byte_count, &self.list_permits(id))?;
@@ -164,8 +170,8 @@ impl LeaderAdmission {
     }
 
     /// Keeps the rest of the logs' memory for small writes. The grant stops later bulk writes at their gateways.
-    fn check_backlog(&self, charge: Charge) -> Result<()> {
-        if self.grants.has_backlog && charge.flow.class == WorkClass::BulkWrite {
+    fn check_backlog(&mut self, now: Monotonic, charge: Charge) -> Result<()> {
+        if self.grants.check_backlog(now, charge) {
             let message =
                 format!("the logs of node {} are growing faster than they are stored", self.node);
             return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER));
@@ -295,7 +301,7 @@ impl LeaderAdmission {
         self.write_rates.follow_catalog(now, catalog);
         self.coordinated.retain(|_, caller| self.requests.contains_key(caller));
         for (_, part) in self.parts.extract_if(.., |_, part| now >= part.deadline) {
-            part.work.into_iter().for_each(|work| self.grants.finish_work(now, work, true));
+            part.work.into_iter().for_each(|work| self.grants.finish_work(now, work, false));
         }
     }
 }

@@ -144,6 +144,16 @@ fn refuse_only_bulk_writes_near_backlog() {
     }
 }
 
+#[test]
+fn reduce_no_grant_for_parts_that_lost_their_leader() {
+    let (catalog, mut admission) = (create_catalog(Quota::default()), create_admission());
+    admission.admit_part(NOW, &catalog, NodeId(1), &create_share(1, ORDERS, 1, 1)).unwrap();
+    let grant = admission.grants.grant();
+    admission.check_timeouts(NOW + PART_TIMEOUT, &catalog);
+    admission.grants.update_grant(NOW + PART_TIMEOUT, Duration::ZERO);
+    assert_eq!(admission.grants.grant(), grant);
+}
+
 fn create_commit(table: CollectionId, value_bytes: usize) -> DataRequest {
     let share = create_share(1, table, value_bytes, 1);
     DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] }

@@ -5,6 +5,7 @@
 //! Each leader has a queue for each lane, which serves its flows fairly.
 
 mod pacer;
+mod slow_start;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::pacer::Pacer;
+use self::slow_start::SlowStart;
 use super::charge::{Charge, Flow};
 use super::grants::Grant;
 use crate::{Caller, Monotonic};
@@ -75,6 +77,7 @@ struct Usage {
     /// The same for each flow. Has no zero.
     by_flow: FxHashMap<Flow, u64>,
     pacers: [Pacer; WorkClass::LANE_COUNT],
+    slow_start: SlowStart,
 }
 
 /// The classes that have a rate. Each is the only one of its lane.
@@ -86,20 +89,21 @@ fn counts_in_flight(class: WorkClass) -> bool {
 }
 
 impl Usage {
-    fn get_rate(&self, class: WorkClass) -> u64 {
-        if class == WorkClass::Read { self.grant.read_rate } else { self.grant.get_bulk_rate() }
+    /// Returns the limit on small writes and maintenance in flight.
+    fn get_total_limit(&self) -> u64 {
+        self.grant.total.min(self.slow_start.limit())
     }
 
     fn advance_time(&mut self, now: Monotonic, class: WorkClass) {
         if PACED_CLASSES.contains(&class) {
-            let rate = self.get_rate(class);
+            let rate = self.grant.get_rate(class);
             self.pacers[class.get_lane()].advance_time(now, rate);
         }
     }
 
     /// Returns when the rate of `class` allows another request, if it allows none now.
     fn get_resume_time(&self, class: WorkClass) -> Option<Monotonic> {
-        self.pacers[class.get_lane()].get_resume_time(self.get_rate(class))
+        self.pacers[class.get_lane()].get_resume_time(self.grant.get_rate(class))
     }
 
     /// Returns whether some flow in the lane of `class` may start.
@@ -109,7 +113,7 @@ impl Usage {
             WorkClass::Listen => true,
             WorkClass::BulkWrite if in_flight >= self.grant.bulk => false,
             _ if PACED_CLASSES.contains(&class) => self.get_resume_time(class).is_none(),
-            _ => in_flight < self.grant.total,
+            _ => in_flight < self.get_total_limit(),
         }
     }
 
@@ -123,7 +127,7 @@ impl Usage {
         match flow.class {
             WorkClass::Listen => used < self.grant.bulk.min(MAX_LISTEN_COST),
             // A flow whose requests wait, as for a key, leaves credits for the others.
-            _ => used + total < self.grant.total && 2 * used < total + self.grant.dominant,
+            _ => used + total < self.get_total_limit() && 2 * used < total + self.grant.dominant,
         }
     }
 
@@ -291,6 +295,15 @@ impl<T> GatewayQueue<T> {
         self.tickets.remove(&caller).inspect(|ticket| self.return_credits(ticket))
     }
 
+    /// Records that the request of a released `ticket` has succeeded.
+    pub fn record_success(&mut self, now: Monotonic, ticket: &Ticket) {
+        let (lane, latency) = (ticket.flow.class.get_lane(), now.saturating_sub(ticket.started_at));
+        for (node, cost) in ticket.costs.iter().filter(|_| lane == WorkClass::Write.get_lane()) {
+            let usage = &mut self.leaders.get_mut(node).expect("no leader is removed").usage;
+            usage.slow_start.record_success(*cost, usage.in_flight[lane], latency);
+        }
+    }
+
     fn return_credits(&mut self, ticket: &Ticket) {
         if !counts_in_flight(ticket.flow.class) {
             return;
@@ -313,6 +326,17 @@ impl<T> GatewayQueue<T> {
         PACED_CLASSES.into_iter().for_each(|class| leader.usage.advance_time(now, class));
         (leader.usage.grant, leader.granted_at) = (grant, now);
         self.schedule_check(node);
+    }
+
+    /// Adjusts each leader's `SlowStart`, in a cluster of `node_count` nodes.
+    pub fn review_limits(&mut self, now: Monotonic, node_count: usize) {
+        for (node, leader) in &mut self.leaders {
+            let Usage { slow_start, in_flight, .. } = &mut leader.usage;
+            slow_start.review_limit(now, in_flight[WorkClass::Write.get_lane()], node_count);
+            if leader.count_waiters() > 0 && !self.unchecked.contains(node) {
+                self.unchecked.push(*node);
+            }
+        }
     }
 
     /// Removes the requests that have waited too long, and returns each with the leader that it waited for.

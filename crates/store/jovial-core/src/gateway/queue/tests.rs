@@ -45,7 +45,8 @@ impl Fixture {
         let (mut in_flight, mut keys) = (VecDeque::from(in_flight), Vec::new());
         for _ in 0..count {
             let Some(caller) = in_flight.pop_front() else { break };
-            self.queue.release_request(caller).unwrap();
+            let ticket = self.queue.release_request(caller).unwrap();
+            self.queue.record_success(NOW, &ticket);
             while let Some((caller, key)) = self.queue.pop_request(NOW) {
                 in_flight.push_back(caller);
                 keys.push(key);
@@ -93,6 +94,23 @@ fn keep_dominant_tenant_near_others() {
 }
 
 #[test]
+fn start_backlog_only_as_fast_as_leader_answers() {
+    let mut fixture = Fixture::new(Grant::default());
+    let started = fixture.submit_writes(1, &[1], 10_000);
+    assert_eq!(started.len(), 256);
+    assert_eq!(fixture.serve_requests(started, 256).len(), 384);
+}
+
+#[test]
+fn start_other_flows_beside_many_that_get_no_answer() {
+    let mut fixture = Fixture::new(Grant::default());
+    (1..=512).for_each(|tenant| assert_eq!(fixture.submit_writes(tenant, &[1], 1).len(), 1));
+    assert_eq!(fixture.submit_writes(0, &[1], 1), []);
+    fixture.queue.review_limits(NOW, 3);
+    assert!(fixture.queue.pop_request(NOW).is_some());
+}
+
+#[test]
 fn start_request_above_every_limit() {
     let mut fixture = Fixture::new(GRANT);
     for class in [WorkClass::BulkWrite, WorkClass::Write] {
@@ -119,8 +137,8 @@ fn limit_bulk_writes_of_all_tenants_together_and_serve_each() {
 fn start_reads_and_bulk_work_at_their_rates() {
     for (class, cost, rate) in [
         (WorkClass::Read, 2, GRANT.read_rate),
-        (WorkClass::Scan, 64, GRANT.get_bulk_rate()),
-        (WorkClass::BulkWrite, 256, GRANT.get_bulk_rate()),
+        (WorkClass::Scan, 16, GRANT.read_rate),
+        (WorkClass::BulkWrite, 256, GRANT.get_rate(WorkClass::BulkWrite)),
     ] {
         let mut fixture = Fixture::new(GRANT);
         let started = fixture.submit_requests((class, 1), (&[1], cost), 5000);
@@ -184,7 +202,7 @@ fn start_writes_and_narrow_reads_beside_wide_reads_that_wait_for_their_timestamp
 fn end_grant_that_is_not_repeated() {
     let mut fixture = Fixture::new(GRANT);
     fixture.queue.take_expired(NOW + GRANT_TIMEOUT);
-    assert_eq!(fixture.submit_writes(1, &[1], 1000).len(), 1000);
+    assert_eq!(fixture.submit_writes(1, &[1], 200).len(), 200);
 }
 
 #[test]
