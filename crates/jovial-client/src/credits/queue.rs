@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use jovial_link::FairQueue;
+use jovial_proto::WorkClass;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -118,10 +119,10 @@ impl WaitQueue {
         let length = self.current.count_items(&flow) + deferred.len();
         let first = deferred.first().or(self.current.get_first(&flow));
         let wait = first.map_or(Duration::ZERO, |waiter| now - waiter.call.start);
-        let is_excess = length + self.len() >= MAX_LENGTH
-            && length >= MIN_REFUSING_LENGTH
-            && wait >= MAX_PROMPT_WAIT
-            && !is_outage;
+        // Far fewer bulk writes would fill the memory that their process has for all tenants' calls.
+        let is_long = flow.class == WorkClass::BulkWrite || length + self.len() >= MAX_LENGTH;
+        let is_excess =
+            is_long && length >= MIN_REFUSING_LENGTH && wait >= MAX_PROMPT_WAIT && !is_outage;
         if is_excess || length >= MAX_LENGTH { Err(wait) } else { Ok(()) }
     }
 

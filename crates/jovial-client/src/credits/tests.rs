@@ -147,6 +147,14 @@ async fn bound_queue_of_many_clients_with_many_flows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keep_queue_of_bulk_writes_short() {
+    let (node, flow) = (Node::new(Duration::ZERO, LATENCY), build_flow(1, &[2]));
+    let flows = [Flow { class: WorkClass::BulkWrite, ..flow }];
+    let summary = node.offer_load(&create_credits(), &flows, 1.3).await;
+    assert_millis(summary.max_latency, 1000..1600);
+}
+
+#[tokio::test(start_paused = true)]
 async fn queue_mild_excess_without_failure() {
     let node = Node::new(Duration::ZERO, LATENCY);
     let summary = node.offer_load(&create_credits(), &[build_flow(1, &[2])], 1.04).await;
