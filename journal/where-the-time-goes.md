@@ -189,3 +189,6 @@ in its 120 million operations, and no lease expired falsely.
 
 The log's sync is the largest phase, with almost half of the median acknowledgement. The slowest 1% spend 6.5 of their 14 ms in the frontier phases.
 On 12 cores, of which other programs took 3.2, an earlier commit had 15.5 / 46 ms with TLS.
+
+**Fourth question for 48 machines.** The tables above are from 30 s on a new store. What is the table for all of `growth.toml`, whose store ages for 150 s, after the fixes of 0.7.0?
+How much of the tail and of the failed burst is the default memory limit, which one machine cannot give to 48 nodes?
