@@ -192,3 +192,5 @@ On 12 cores, of which other programs took 3.2, an earlier commit had 15.5 / 46 m
 
 **Fourth question for 48 machines.** The tables above are from 30 s on a new store. What is the table for all of `growth.toml`, whose store ages for 150 s, after the fixes of 0.7.0?
 How much of the tail and of the failed burst is the default memory limit, which one machine cannot give to 48 nodes?
+
+**Fifth question for 48 machines.** Which messages make up a node's packets and bytes on the full grid, how many packets are bare TCP acknowledgements, and what does the tunnel save without them?
