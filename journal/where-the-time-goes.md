@@ -194,3 +194,5 @@ On 12 cores, of which other programs took 3.2, an earlier commit had 15.5 / 46 m
 How much of the tail and of the failed burst is the default memory limit, which one machine cannot give to 48 nodes?
 
 **Fifth question for 48 machines.** Which messages make up a node's packets and bytes on the full grid, how many packets are bare TCP acknowledgements, and what does the tunnel save without them?
+
+**Sixth question for 48 machines.** Which of the shortened paths and waits of a commit gain where a hop costs 8 ms, and what do they cost in packets? What is the table with the faster reads and the other changes?
