@@ -55,7 +55,7 @@ One run of 14 s each on an idle machine. The default had a commit p50 of 76, 61 
 
 At 97% of the cores, the rounds are as long as the CPU allows, so their upper limit does not matter.
 
-**Link-time optimization** gains about a tenth of the latency, and takes 396 s to build on 32 cores instead of 148. It is therefore not in the release profile. Three alternated runs at `9113d833`,
+**Link-time optimization** gains about a tenth of the latency, and takes 396 s to build on 32 cores instead of 148. [The release profile](build-profile.md) has a cheaper kind. Three alternated runs at `9113d833`,
 with `CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`, had a visible p50 of 59, 56 and 54 ms against 114, 62 and 68, and a p99 of 145, 177 and 329 against 881, 341 and 331.
 The host disturbed the first run without it.
 
