@@ -32,6 +32,15 @@ fn run_jovial(fleet: &Fleet, arguments: &[&str]) -> common::Finished {
     run_command(command, "")
 }
 
+async fn wait_for_origins_to_delete_copies(fleet: &Fleet) {
+    let deadline = Instant::now() + TIMEOUT;
+    let list_entries = async || fleet.client.list_catalog_entries(None).await.unwrap();
+    while list_entries().await.iter().any(|it| it.moving_to.or(it.former_owner).is_some()) {
+        assert!(Instant::now() < deadline, "the origins keep their copies");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Kills node 0 once it has every write so far.
 fn kill_survivor(fleet: &mut Fleet) {
     let list_applied = |index| {
@@ -80,8 +89,9 @@ async fn commit_key(session: &mut SessionStub, key: &str) -> api::CommitResponse
         loop {
             match session.commit(request.clone()).await {
                 Ok(response) => return response.into_inner(),
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                Err(status) => eprintln!("repeating the commit: key={key}, status={status}"),
             }
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::time::timeout(TIMEOUT, commit).await.unwrap()
@@ -299,6 +309,8 @@ async fn refuse_keys_and_imports_whose_rows_a_recovery_may_have_lost_alone() {
     let tables = fleet.client.create_collections(&specs).await.unwrap();
     let destination = if tables[0].partition().0 == 2 { "3" } else { "2" };
     run_jovial(&fleet, &["collection", "move", "t/input", "--to", destination]).expect_success();
+    // If that deletion were in the lost interval, new keys would be refused for every table.
+    wait_for_origins_to_delete_copies(&fleet).await;
     let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
     commit_key(&mut session, "apart").await;
     let [file, backup] =
@@ -383,12 +395,7 @@ async fn refuse_unknown_keys_and_imports_whose_rows_a_recovery_may_have_kept_alo
             .expect_success();
     }
     let lost_nodes = Vec::from_iter(lost_nodes.iter().copied());
-    let deadline = Instant::now() + TIMEOUT;
-    let list_entries = async || fleet.client.list_catalog_entries(None).await.unwrap();
-    while list_entries().await.iter().any(|it| it.moving_to.or(it.former_owner).is_some()) {
-        assert!(Instant::now() < deadline, "the origins keep their copies");
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    wait_for_origins_to_delete_copies(&fleet).await;
 
     // A recovery whose survivor has confirmed nothing since the moves refuses every table.
     for _ in 0..2 {
