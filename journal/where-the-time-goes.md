@@ -196,3 +196,68 @@ How much of the tail and of the failed burst is the default memory limit, which 
 **Fifth question for 48 machines.** Which messages make up a node's packets and bytes on the full grid, how many packets are bare TCP acknowledgements, and what does the tunnel save without them?
 
 **Sixth question for 48 machines.** Which of the shortened paths and waits of a commit gain where a hop costs 8 ms, and what do they cost in packets? What is the table with the faster reads and the other changes?
+
+[background-traffic.md](background-traffic.md), [cpu-terms.md](cpu-terms.md) and [fewer-hops.md](fewer-hops.md) answer the fifth and the sixth. Two runs for the sixth were lost to a binary that lacked its variants.
+
+## The third table: whole runs, before and after the changes of 0.7.0
+
+All of `growth.toml` ran with TLS, a timeout of 10 s, the trace and the profiler. "Before" is `eea7ce72`. "After" has [key indexes](aged-reads.md), the higher memory limit, less background traffic,
+the shared votes and the first version of [the new flow control](backlogs.md), but not the hubs that follow the clock. **The two ran on different machines, and the second set was slower:** compare the
+terms and their shares, and take the gain from the alternated runs below. No history had a violation, in 178 and 166 million operations.
+
+| | Before: steady | Burst | After: steady | Burst |
+|---|---|---|---|---|
+| Table writes a second | 80,000 | 187,000 of 250,000 | 80,000 | 191,000 |
+| Each second's visible p99: least, median, most | 205, 326, 745 | Failures | 206, 349, 5,151 | Failures |
+| The limit: the skeleton's p50 / p99 on the same machines, minutes later | 43 / 115 | 44 / 102 | 48 / 378 | 53 / 549 |
+| **Phases, p50 / p99 in ms** | | | | |
+| Client: schedule, reads, earlier attempts | 0.2 / 36 | 0.3 / 9,067 | 0.2 / 69 | 0.3 / 5,804 |
+| Client: credits and resends | 0.0 / 0.4 | 0.0 / 4,771 | 0.0 / 92 | 0.0 / 5,040 |
+| Client to gateway | 5.5 / 24 | 22 / 164 | 6.6 / 46 | 37 / 264 |
+| Gateway: queue and credits | 0.9 / 8.2 | 16 / 4,774 | 1.2 / 12 | 23 / 3,623 |
+| Gateway to leader | 11 / 56 | 71 / 593 | 15 / 68 | 131 / 1,115 |
+| Timeline: floor | 9.8 / 71 | 60 / 295 | 11 / 58 | 101 / 427 |
+| Replication | 5.4 / 18 | 39 / 181 | 6.9 / 25 | 73 / 358 |
+| Log sync | 8.3 / 24 | 33 / 129 | 9.4 / 29 | 57 / 226 |
+| Commit notice and apply | 7.4 / 35 | 53 / 229 | 9.3 / 40 | 98 / 402 |
+| Reply to gateway | 11 / 54 | 66 / 346 | 10 / 55 | 95 / 528 |
+| Reply to client | 4.1 / 20 | 9.4 / 260 | 6.2 / 55 | 20 / 265 |
+| Acknowledged after | 73 / 218 | 587 / 13,973 | 89 / 451 | 937 / 8,307 |
+| Seen by 50% of its controllers after | 79 / 251 | 761 / 14,183 | 96 / 459 | 1,232 / 8,665 |
+| By 90% | 92 / 297 | 888 / 14,260 | 116 / 621 | 1,527 / 8,919 |
+| By the last | 110 / 334 | 1,099 / 14,325 | 145 / 1,761 | 1,962 / 9,241 |
+| **The median store machine, in millicores** | | | | |
+| Computing; of that short reads; scans | 498; 42; 10 | 765; 134; 44 | 480; 22; 7 | 665; 49; 20 |
+| Sending | 492 | 450 | 533 | 514 |
+| Disk | 111 | 97 | 109 | 92 |
+| Busy in all | 1,326 | 1,498 | 1,351 | 1,458 |
+| Stolen (90%; the most) | 103 (510; 1,104) | 159 (351; 553) | 116 (335; 480) | 213 (278; 375) |
+| Idle | 527 | 324 | 486 | 325 |
+| The data thread: running; waiting for a core | 459; 337 | 495; 465 | 442; 382 | 495; 444 |
+| Packets sent a second; MB | 6,900; 13 | 5,200; 31 | 5,700; 12 | 4,600; 26 |
+| Stolen from a client machine of 8 cores (90%) | 420 (1,302) | | 881 (3,573) | |
+
+**Why the last were last.** Before, in the steady load, the three frontier phases were the longest for the slowest 1%, and transactions on several partitions were 23% of those against 5% of all. In the burst
+the three largest tenants had 88% of the slowest 1%. After, the slowest 1% of the steady load spent 1.0 s waiting for their own client's credits and 1.0 s for the last controller, and under 0.1 s in the store.
+A tenth of the client machines had lost over 3.5 cores.
+
+**The memory limit** of 1 GiB was a large part of the failed burst. With 3 GiB, on the first machines, it carried 218,000 table writes a second instead of 187,000, and 81,000 calls failed instead of 235,000.
+That run was unprofiled, and ended 20 s earlier. The default is now about 2.4 GiB there.
+
+### Alternated with 0.6.0
+
+These ran in this order on the second set of machines, with the trace. The hosts' contention rose meanwhile. The benchmark of 0.6.0 gives a repeated call up to twice its timeout, which lowers its count of failures.
+
+| Build | Steady seconds' visible p99: least, median, most | Table writes a second in the burst | Failed calls | Last second with failures, of 120 |
+|---|---|---|---|---|
+| After, with the profiler | 206, 349, 5,151 | 191,000 | 458,000 | 101 |
+| 0.6.0 | 356, 1,150, 4,251 | 126,000 | 958,000 | 115 |
+ROWS
+
+### What stands in the way
+
+- **The burst: CPU.** A machine still gives out at 1.5 busy cores, of which sending takes 0.5 and the disk 0.1. The data thread has work for 94% of the burst, and gets a core for half of that.
+  Reads are no longer the largest term. What remains is a flat 0.67 cores of computing at 191,000 table writes a second, so the burst needs a quarter less, and [small savings](cpu-terms.md) found 3%.
+- **The steady p99: starved machines, of clients too.** The benchmark reports the worst controller, which is on whichever client machine its host starves most. The skeleton, which reports one controller
+  for each commit, itself had a p99 of 378 ms on the second set. A leader has no second path, and a client on a starved machine shrinks its windows, although that does not help it.
+- **The median: about nine hops of 7 to 10 ms.** [Fewer hops](fewer-hops.md) gained a sixth, and no shorter wait gained anything, because a node pays for it in packets.
