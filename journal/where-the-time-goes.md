@@ -252,7 +252,7 @@ These ran in this order on the second set of machines, with the trace. The hosts
 |---|---|---|---|---|
 | After, with the profiler | 206, 349, 5,151 | 191,000 | 458,000 | 101 |
 | 0.6.0 | 356, 1,150, 4,251 | 126,000 | 958,000 | 115 |
-ROWS
+| After | 391, 796, 3,912 | 182,000 | 471,000 | 115 |
 
 ### What stands in the way
 
