@@ -261,3 +261,5 @@ These ran in this order on the second set of machines, with the trace. The hosts
 - **The steady p99: starved machines, of clients too.** The benchmark reports the worst controller, which is on whichever client machine its host starves most. The skeleton, which reports one controller
   for each commit, itself had a p99 of 378 ms on the second set. A leader has no second path, and a client on a starved machine shrinks its windows, although that does not help it.
 - **The median: about nine hops of 7 to 10 ms.** [Fewer hops](fewer-hops.md) gained a sixth, and no shorter wait gained anything, because a node pays for it in packets.
+
+**Seventh question for 48 machines.** Those machines were unusually contended, and the flow control and the hubs have changed since. How do the finished changes compare with 0.6.0 and the skeleton on another set?
