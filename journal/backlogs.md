@@ -49,7 +49,7 @@ budget of calls is left to other tenants. Gateways stay oldest first: a buried r
 | Slow start grew by twice the cost of every answer | It tripled in each round trip, and refusals counted. Three nodes passed the leaderships around for 12 s, at a tenth of their goodput | By the cost of a success within 250 ms, and otherwise once a second |
 | Noise was that of the majority's delay | A node that has just recovered reports its former delay for 3 s. With that build, a commit waited 5 s in one of the simulator's seeds | The lowest delay of any other voter |
 | The base latency counted up to 100 ms, as the lowest one had | On 48 machines the burst carried 190,000 table writes a second, as before, but each hop took twice as long and 76,000 calls were `indeterminate` instead of 6,000. Those machines were noisier (0.6.0 carried 125,000 on them), and the benchmark's repeats had become shorter. The data threads got half a core either way, so longer queues probably bought nothing | 60 ms, and an overdue call is sent only if four latencies remain. **Neither has run at that size** |
-| Only the number of waiting calls was bounded | A tester's commits of 500 kB filled a session's budget, and another tenant's were refused | Bulk writes are refused once 8 of them wait for 1 s. Writes just below 64 KiB can still do that |
+| Only the number of waiting calls was bounded | A tester's commits of 500 kB filled a session's budget, and another tenant's were refused | The bound also counts bytes. One for bulk writes alone left the same fault at 55 kB |
 | Every small write could be deferred | A tester's ordered stream ended beside an overload of its tenant, since its batches passed each other | Only independent calls |
 | Reads get as much as writes, not half | No better in one pair of runs: calls failed until 10 s after a restart, against 8 | Not kept |
 | A leader freezes its grant while no write ends | Not built. Writes that wait for a key would then keep all others out | |
@@ -71,7 +71,7 @@ Three nodes shared one core, with 8,500 to 9,000 table writes a second in the mi
 | Nearly final, with the release's cheaper reads, at 10,800 | 6 | 0.99 |
 
 That last build also carried 6,000 table writes a second with a tenant skew of 2 and 128 MiB of memory: no call failed, and the lowest goodput was 0.96. 0.6.0 had 0.75 and 0.87 on another day.
-Neither load was calibrated against the new peak, and the cut of all clients was not run.
+After a cut of all clients at 10,800, calls failed for 1 s. No load was calibrated against the new peak.
 
 In the simulator's burst of three times the peak, three seeds carry about 1.2 times the closed loop's peak, and have a normal p99 10 to 11 s after it.
 

@@ -225,9 +225,9 @@ impl State {
         }
     }
 
-    fn check_capacity(&self, now: Instant, flow: Flow) -> Result<(), Error> {
+    fn check_capacity(&self, now: Instant, call: (Flow, usize)) -> Result<(), Error> {
         let is_outage = now >= self.silent_since + OUTAGE_DURATION;
-        self.queue.check_room(now, flow, is_outage).map_err(|wait| self.build_refusal(wait))
+        self.queue.check_room(now, call, is_outage).map_err(|wait| self.build_refusal(wait))
     }
 
     fn build_refusal(&self, wait: Duration) -> Error {
@@ -349,9 +349,13 @@ impl Credits {
     }
 
     /// Fails with `Overloaded` if the queue has no room for a new call of `flow`.
-    pub fn check_capacity(&self, flow: Flow) -> Result<(), Error> {
+    pub fn check_capacity(&self, flow: Flow, request_bytes: usize) -> Result<(), Error> {
         let (state, now) = (self.get_lane(flow.class).lock(), Instant::now());
-        if state.can_start(now, flow) { Ok(()) } else { state.check_capacity(now, flow) }
+        if state.can_start(now, flow) {
+            Ok(())
+        } else {
+            state.check_capacity(now, (flow, request_bytes))
+        }
     }
 
     /// Fails with `Overloaded` if the answer to a write would not be read before `deadline`. A refused

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use jovial_link::FairQueue;
-use jovial_proto::WorkClass;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -19,6 +18,8 @@ use super::Flow;
 /// New calls fail at this length of their flow's queue. They also fail while their flow has more of this length
 /// than the lane leaves free, if its calls wait for `MAX_PROMPT_WAIT` outside an outage.
 const MAX_LENGTH: usize = 8192;
+/// The latter also holds for this many bytes, at the size of the new call. Its process needs memory for other tenants' calls.
+const MAX_BYTES: usize = 4 << 20;
 /// A call with fewer of its flow ahead of it is never refused.
 const MIN_REFUSING_LENGTH: usize = 8;
 const MAX_PROMPT_WAIT: Duration = Duration::from_secs(1);
@@ -114,13 +115,18 @@ impl WaitQueue {
     }
 
     /// If there is no room for a new call of `flow`, returns how long its calls wait.
-    pub fn check_room(&self, now: Instant, flow: Flow, is_outage: bool) -> Result<(), Duration> {
+    pub fn check_room(
+        &self,
+        now: Instant,
+        (flow, request_bytes): (Flow, usize),
+        is_outage: bool,
+    ) -> Result<(), Duration> {
         let deferred = self.deferred.list_waiters(flow);
         let length = self.current.count_items(&flow) + deferred.len();
         let first = deferred.first().or(self.current.get_first(&flow));
         let wait = first.map_or(Duration::ZERO, |waiter| now - waiter.call.start);
-        // Far fewer bulk writes would fill the memory that their process has for all tenants' calls.
-        let is_long = flow.class == WorkClass::BulkWrite || length + self.len() >= MAX_LENGTH;
+        let used_length = length + self.len();
+        let is_long = used_length >= MAX_LENGTH || used_length * request_bytes >= MAX_BYTES;
         let is_excess =
             is_long && length >= MIN_REFUSING_LENGTH && wait >= MAX_PROMPT_WAIT && !is_outage;
         if is_excess || length >= MAX_LENGTH { Err(wait) } else { Ok(()) }

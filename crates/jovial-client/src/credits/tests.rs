@@ -38,7 +38,8 @@ async fn acquire_credit(credits: &Credits, flow: Flow) -> Result<Credit, Error> 
     if let Some(credit) = credits.try_acquire(flow) {
         return Ok(credit);
     }
-    credits.check_capacity(flow)?;
+    credits
+        .check_capacity(flow, if flow.class == WorkClass::BulkWrite { 64 << 10 } else { 200 })?;
     let now = Instant::now();
     credits.acquire(flow, now..now + TIMEOUT, now + MAX_WAIT).await
 }

@@ -57,6 +57,7 @@ struct Sends<'a> {
     /// It has been sent again after a gateway lost its leader.
     has_resent_in_outage: bool,
     has_sent: bool,
+    request_bytes: usize,
     /// Set if its sends take credits.
     flow: Option<Flow>,
     /// It has waited for a gateway or a leader.
@@ -111,6 +112,7 @@ impl Router {
             is_redirected: false,
             has_resent_in_outage: false,
             has_sent: false,
+            request_bytes,
             flow: flow.map(|flow| if is_independent { flow } else { flow.in_order() }),
             follows_outage: false,
             is_parked: class == Some(WorkClass::Listen),
@@ -235,7 +237,7 @@ impl Sends<'_> {
     async fn wait_for_credit(&self, flow: Flow) -> Result<Credit, Failure> {
         let (Call { deadline, effect, policy, .. }, credits) = (self.call, self.router.credits());
         if policy == OverloadPolicy::Fail && !self.has_sent && !self.follows_outage {
-            credits.check_capacity(flow)?;
+            credits.check_capacity(flow, self.request_bytes)?;
         }
         // A send shortly before the deadline would turn a refusal into an unknown outcome.
         let may_give_up = !self.state.is_indeterminate()

@@ -120,7 +120,8 @@ pub(crate) use extract_response;
 impl Router {
     /// Fails if a small commit of `call` would fail without a send.
     pub fn check_capacity(&self, call: Call) -> Result<()> {
-        self.credits().check_capacity(Flow::new(WorkClass::Write, call.tenant_hash, &[call.group]))
+        self.credits()
+            .check_capacity(Flow::new(WorkClass::Write, call.tenant_hash, &[call.group]), 0)
     }
 
     /// Runs one attempt of a request to the authority or the catalog.
