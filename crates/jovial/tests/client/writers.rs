@@ -18,7 +18,7 @@ async fn append_only_at_expected_upper() {
     let fixture = Fixture::start().await;
     let source = &create_source(&fixture).await;
     let writer = fixture.lease.open_writer(source).await.unwrap();
-    let (start, now) = (writer.upper(), fixture.client.estimate_timestamp());
+    let (start, now) = (writer.upper(), fixture.client.get_timestamp().await.unwrap());
     writer.compare_and_append(start, now.next(), vec![(now, build_rows("first"))]).await.unwrap();
     let repeated =
         writer.compare_and_append(start, now.next(), vec![(now, build_rows("again"))]).await;
@@ -72,7 +72,7 @@ async fn fence_superseded_writer_after_move() {
     );
     let new = fixture.lease.open_writer_if(source, old.generation()).await.unwrap();
     fixture.move_collection(source).await;
-    let now = fixture.client.estimate_timestamp();
+    let now = fixture.client.get_timestamp().await.unwrap();
     assert_error_kind(
         old.compare_and_append(old.upper(), now, Vec::new()).await.map_err(Error::from),
         ErrorKind::Fenced,
@@ -91,7 +91,7 @@ async fn refuse_reads_below_readable_from_of_staged_append() {
     let fixture = Fixture::start().await;
     let source = &create_source(&fixture).await;
     let writer = fixture.lease.open_writer(source).await.unwrap();
-    let now = fixture.client.estimate_timestamp();
+    let now = fixture.client.get_timestamp().await.unwrap();
     let mut append = writer.begin_append();
     append.set_readable_from(now);
     for index in 0..ROW_COUNT {
