@@ -253,6 +253,7 @@ These ran in this order on the second set of machines, with the trace. The hosts
 | After, with the profiler | 206, 349, 5,151 | 191,000 | 458,000 | 101 |
 | 0.6.0 | 356, 1,150, 4,251 | 126,000 | 958,000 | 115 |
 | After | 391, 796, 3,912 | 182,000 | 471,000 | 115 |
+| 0.6.0 | 422, 757, 4,370 | 135,000 | 916,000 | 117 |
 
 ### What stands in the way
 
@@ -263,3 +264,7 @@ These ran in this order on the second set of machines, with the trace. The hosts
 - **The median: about nine hops of 7 to 10 ms.** [Fewer hops](fewer-hops.md) gained a sixth, and no shorter wait gained anything, because a node pays for it in packets.
 
 **Seventh question for 48 machines.** Those machines were unusually contended, and the flow control and the hubs have changed since. How do the finished changes compare with 0.6.0 and the skeleton on another set?
+
+That set was more contended still: the median client machine lost 1.4 cores, and the skeleton had 53 / 791 ms, and 58 / 1,280 in its burst. One run of `d76976d5` had a commit p50 / p99 of 86 / 510 before the burst,
+and a visible p99 of 644 in the median second. The burst carried 202,000 table writes a second, and 365,000 calls failed, until second 110. There was no violation.
+**For 20 s after the backlog had drained, goodput stayed near 72,000 of the 80,000 offered.** The second run on the earlier set did the same, and neither was traced.
