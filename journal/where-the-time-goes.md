@@ -267,4 +267,5 @@ These ran in this order on the second set of machines, with the trace. The hosts
 
 That set was more contended still: the median client machine lost 1.4 cores, and the skeleton had 53 / 791 ms, and 58 / 1,280 in its burst. One run of `d76976d5` had a commit p50 / p99 of 86 / 510 before the burst,
 and a visible p99 of 644 in the median second. The burst carried 202,000 table writes a second, and 365,000 calls failed, until second 110. There was no violation.
+One run of 0.6.0 after it had 5,500 in the median second and failures before the burst. That carried 140,000 a second, and 787,000 calls failed, until second 118.
 **For 20 s after the backlog had drained, goodput stayed near 72,000 of the 80,000 offered.** The second run on the earlier set did the same, and neither was traced.
