@@ -325,37 +325,51 @@ async fn stop_only_after_the_acknowledged_commits_or_with_an_error() {
 async fn keep_the_progress_of_a_first_copy_that_is_interrupted() {
     let cluster = TestCluster::start(1);
     let lease = open_lease(&cluster).await;
-    let specs = Vec::from_iter((0..20).map(|index| CollectionSpec::table(format!("t/{index}"))));
-    for table in lease.client().create_collections(&specs).await.unwrap() {
-        commit_large_rows(&lease, &table, 8, 1).await;
-    }
-    // A segment starts copies for 250 ms, so it ends after one round of uploads and the reads in flight.
-    let store = Arc::new(FaultyObjectStore::delay_parts(Duration::from_millis(300)));
-    let location = BackupLocation::new(Arc::clone(&store) as _, "memory");
     let options = ContinuousOptions { max_hold: Duration::from_secs(1), ..Default::default() };
     let shutdown = CancellationToken::new();
-    let run_backup = || {
-        run_continuous_backup(lease.client(), &location, &options, &shutdown, |progress| {
+    let run_backup = async |location: &BackupLocation| {
+        let report_progress = |progress: Progress| {
             assert_eq!(progress.uncovered, []);
             Ok(ControlFlow::Break(()))
-        })
+        };
+        run_continuous_backup(lease.client(), location, &options, &shutdown, report_progress).await
     };
-    let wait_for_base = async {
-        while store.list_objects("bases").await.is_empty() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
+    // A segment starts copies for 250 ms, and stops reading while its uploads wait. How many it starts
+    // depends on the order of the first pages, so tables are added until one segment leaves some.
+    let mut table_count = 0;
+    let (store, location) = loop {
+        assert!(table_count < 80, "one segment has copied everything: table_count={table_count}");
+        let names = (table_count..table_count + 20).map(|index| format!("t/{index}"));
+        let specs = Vec::from_iter(names.map(CollectionSpec::table));
+        for table in lease.client().create_collections(&specs).await.unwrap() {
+            commit_large_rows(&lease, &table, 8, 1).await;
+        }
+        table_count += specs.len() as u64;
+        let store = Arc::new(FaultyObjectStore::delay_parts(Duration::from_millis(300)));
+        let location = BackupLocation::new(Arc::clone(&store) as _, "memory");
+        let wait_for_base = async {
+            while store.list_objects("bases").await.is_empty() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            result = run_backup(&location) => {
+                result.unwrap();
+                continue;
+            }
+            () = wait_for_base => {}
+        }
+        if let Err(error) = extract_backup(&location, None, Scope::Store).await {
+            assert!(error.to_string().contains("was waiting for its copy"), "{error:#}");
+            break (store, location);
         }
     };
-    tokio::select! {
-        result = run_backup() => panic!("one segment has copied everything: {result:?}"),
-        () = wait_for_base => {}
-    }
-    let error = extract_backup(&location, None, Scope::Store).await.unwrap_err();
-    assert!(error.to_string().contains("was waiting for its copy"), "{error:#}");
 
-    run_backup().await.unwrap();
-    assert_eq!(extract_backup(&location, None, Scope::Store).await.unwrap().row_count, 160);
+    run_backup(&location).await.unwrap();
+    let row_count = extract_backup(&location, None, Scope::Store).await.unwrap().row_count;
+    assert_eq!(row_count, 8 * table_count);
     let part_bytes: u64 = store.list_objects("parts").await.iter().map(|it| it.size).sum();
-    assert!(part_bytes < 161 * ROW_BYTES as u64, "part_bytes={part_bytes}");
+    assert!(part_bytes < (row_count + 1) * ROW_BYTES as u64, "part_bytes={part_bytes}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
