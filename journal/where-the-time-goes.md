@@ -269,3 +269,9 @@ That set was more contended still: the median client machine lost 1.4 cores, and
 and a visible p99 of 644 in the median second. The burst carried 202,000 table writes a second, and 365,000 calls failed, until second 110. There was no violation.
 One run of 0.6.0 after it had 5,500 in the median second and failures before the burst. That carried 140,000 a second, and 787,000 calls failed, until second 118.
 **For 20 s after the backlog had drained, goodput stayed near 72,000 of the 80,000 offered.** The second run on the earlier set did the same, and neither was traced.
+
+## Faults at full size
+
+**Eighth question for 48 machines.** The flow control, the hubs and the log's syncs have changed since 0.6.0, whose calls failed for most of a minute after a cut or a power loss.
+At the steady rate of `growth.toml`, do calls still fail without a fault, under single faults, or over 10 s after service resumes? Does any promise break under real power loss?
+No one machine can carry that load, or drop unsynced writes.

@@ -92,7 +92,7 @@ class Run(contextlib.ExitStack):
         self.sent_directory.mkdir()
         self.log_path = self.sent_directory / f"machine-{options.index}.log"
         self.log = self.enter_context(self.log_path.open("w"))
-        self.addresses = [
+        self.addresses = options.store or [
             f"{host}:{STORE_PORT}" for host in options.hosts[: options.store_count]
         ]
         self.part_index = options.index - options.store_count
@@ -253,6 +253,8 @@ def measure_variant(run, barrier, probe, clock):
             run.start_command("operator", "init").wait()
         start_time = barrier.wait_for_all() + options.setup_secs
         load = None if store else run.start_clients(start_time)
+        if barrier.is_listener:
+            print(f"start_time={start_time}", flush=True)
         boundary_secs = [0, *options.period_secs, options.duration_secs]
         boundary_times = [start_time + options.warmup_secs + it for it in boundary_secs]
     periods = run.measure_periods(boundary_times, store and store.pid, probe)
@@ -279,6 +281,11 @@ def main():
     add_argument("--index", type=int, required=True, help="of this machine in --hosts")
     add_argument("--hosts", type=lambda text: text.split(","), required=True)
     add_argument("--store-count", type=int, default=3)
+    add_argument(
+        "--store",
+        type=lambda text: text.split(","),
+        help="the addresses of blank nodes that you run yourself, as for faults; needs --store-count 0",
+    )
     add_argument("--zone-count", type=int, default=1)
     add_argument("--data-dir", type=Path, required=True)
     add_argument("--output-dir", type=Path, required=True)
@@ -301,9 +308,8 @@ def main():
     add_argument("--repeat", type=int, default=1, help="passes over all variants")
     add_argument("variants", nargs="+")
     options = parser.parse_args()
-    probe = RoundTripProbe(
-        options.hosts[(options.index + 1) % options.store_count], PROBE_PORT
-    )
+    probed_index = (options.index + 1) % (options.store_count or len(options.hosts))
+    probe = RoundTripProbe(options.hosts[probed_index], PROBE_PORT)
     barrier = Barrier(options.hosts, options.index)
     is_adjusted = options.set_clock and not barrier.is_listener
     clock = WallClock((options.hosts[-1], PROBE_PORT), is_adjusted)
