@@ -1,6 +1,6 @@
 //! The commands since the last checkpoint.
 //!
-//! A write appends its rows, undecoded, to the tail segment of its collection. Sorting is left to
+//! A write appends its rows, still encoded, to the tail segment of its collection. Sorting is left to
 //! the first reader of a segment or to the flush, so it never delays a command.
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 //! Rows are copied in, rather than kept in the buffers that they arrive in. Otherwise the flush
 //! would free millions of small allocations of a plane's thread, and contend for its allocator.
 
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -85,6 +86,7 @@ pub(crate) struct Segment {
     /// Rows in the encoding of `Rows`.
     buffer: Vec<u8>,
     writes: Vec<Write>,
+    row_count: usize,
     pub bounds: TimeBounds,
     /// One index for each `View`.
     indexes: OnceLock<Box<[OnceLock<Index>; 3]>>,
@@ -98,7 +100,8 @@ impl Clone for Segment {
     fn clone(&self) -> Self {
         let mut buffer = Vec::with_capacity(self.buffer.capacity());
         buffer.extend_from_slice(&self.buffer);
-        Self { buffer, writes: self.writes.clone(), bounds: self.bounds, ..Self::default() }
+        let (writes, row_count, bounds) = (self.writes.clone(), self.row_count, self.bounds);
+        Self { buffer, writes, row_count, bounds, ..Self::default() }
     }
 }
 
@@ -115,9 +118,10 @@ impl Segment {
         self.buffer.len()
     }
 
-    /// Returns the allocated bytes, with an allowance for one index and for the owner's entry.
+    /// Returns the allocated bytes, with an allowance for one index, the key codes and the owner's entry.
     pub fn memory_bytes(&self) -> u64 {
-        (320 + self.buffer.capacity() + self.writes.len() * 48) as u64
+        let index_bytes = self.row_count * (size_of::<IndexEntry>() + size_of::<(u32, u32)>());
+        (320 + self.buffer.capacity() + self.writes.len() * 24 + index_bytes) as u64
     }
 
     pub fn push(&mut self, timestamp: Timestamp, rows: &[u8]) {
@@ -125,6 +129,8 @@ impl Segment {
         self.buffer.extend_from_slice(rows);
         let end = u32::try_from(self.buffer.len()).expect("a write is far below 4 GiB");
         self.writes.push(Write { timestamp, start, end });
+        let decode_row = |offset| UpdateSpan::decode_row(rows, offset, timestamp);
+        self.row_count += successors(decode_row(0), |span| decode_row(span.end)).count();
         self.bounds.include(timestamp);
         self.indexes.take();
         *self.filter_count.get_mut() = 0;
@@ -298,5 +304,25 @@ impl Segment {
             .expect("the row was decoded when it was indexed");
         span.diff = entry.diff;
         span
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_types::{Row, Rows};
+
+    use super::*;
+
+    #[test]
+    fn count_the_index_and_the_key_codes_of_tiny_rows() {
+        let keys = Vec::from_iter((0..500_u16).map(u16::to_be_bytes));
+        let rows = Rows::from_iter(keys.iter().map(|key| Row { key, value: b"", diff: 1 }));
+        let mut segment = Segment::default();
+        segment.push(Timestamp::MIN.next(), rows.as_bytes());
+        segment.select_keys(&keys[0][..]..&keys[1][..], |_| true, Order::Key);
+        let allocated_bytes = segment.buffer.capacity()
+            + size_of_val(&segment.get_index(View::Key).entries[..])
+            + size_of_val(&segment.key_codes.lock().codes[..]);
+        assert!(segment.memory_bytes() >= allocated_bytes as u64, "{allocated_bytes}");
     }
 }
