@@ -156,6 +156,22 @@ fn refuse_new_table_only_if_the_catalog_lacks_the_history_of_a_restored_stream()
 }
 
 #[test]
+fn refuse_restored_table_of_a_stream_that_has_no_opening() {
+    let cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    cluster.run(&["collection", "create", "a/t", "a/stream"]);
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["collection", "drop", "a/t", "a/stream"]);
+    cluster.run(&["restore", &backup]);
+    let commit = |options: &[&str]| {
+        let arguments = [&["commit", "--stream", "a/stream"], options].concat();
+        cluster.run_with_input(&arguments, join_lines([build_line(0)]))
+    };
+    assert!(commit(&[]).expect_error("compacted").contains("without any opening"));
+    assert_eq!(commit(&["--accept-loss"]).expect_success().len(), 1);
+}
+
+#[test]
 fn refuse_table_that_was_not_restored_with_its_stream() {
     let cluster = TestCluster::start(1);
     cluster.run(&["collection", "create", "a/t"]);

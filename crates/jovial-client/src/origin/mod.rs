@@ -38,14 +38,19 @@ pub struct TableOrigin {
     #[serde(default)]
     pub is_name_reused: bool,
     /// The table may have kept commits before this whose parts in other partitions are lost.
-    #[serde(default)]
+    #[serde(default = "get_unknown_end")]
     pub shared_loss_end: Timestamp,
     /// The end of the latest forced recovery of the table's own partition, or `MIN`.
-    #[serde(default)]
+    #[serde(default = "get_unknown_end")]
     pub rebuilt_until: Timestamp,
     /// When the table was created, if a forced recovery may have lost an earlier one of its name.
     #[serde(default)]
     pub recreated_at: Timestamp,
+}
+
+/// Only `lost_until` bounds an end that a backup lacks.
+fn get_unknown_end() -> Timestamp {
+    Timestamp::MAX
 }
 
 /// Ranges of collection ids.
@@ -128,10 +133,20 @@ impl TableOrigin {
     /// Returns the end of the latest forced recovery that may have kept a record in `record_table`
     /// and lost the rows that its commit wrote to this table, or `MIN`.
     pub fn get_separate_loss_end(&self, record_table: &Self) -> Timestamp {
-        let partition = self.recovered_partition;
-        // One log loses a commit in all of its tables or in none.
-        let has_same_log = partition.is_some() && partition == record_table.recovered_partition;
-        if has_same_log { Timestamp::MIN } else { self.lost_until }
+        if self.has_same_log(record_table) { Timestamp::MIN } else { self.lost_until }
+    }
+
+    /// One log loses a commit in all of its tables or in none, and with it every later one.
+    fn has_same_log(&self, other: &Self) -> bool {
+        self.recovered_partition.is_some() && self.recovered_partition == other.recovered_partition
+    }
+
+    /// Returns whether a forced recovery may have lost what this table's restore wrote to `record_table`
+    /// before the publication. The two share no commit, so the recovery does not name this table.
+    fn may_lack_restored_records(&self, record_table: &Self) -> bool {
+        self.is_restored
+            && self.created_at < record_table.rebuilt_until.min(record_table.lost_until)
+            && !self.has_same_log(record_table)
     }
 
     /// Returns a time above each record of this table that a forced recovery may have lost, or `MIN`.
@@ -143,7 +158,11 @@ impl TableOrigin {
     /// that a forced recovery has kept here, and whose record in `record_table` it has lost.
     pub fn get_orphan_end(&self, record_table: &Self) -> Timestamp {
         let end = self.shared_loss_end.min(self.get_separate_loss_end(record_table));
-        if record_table.recreated_at >= end { end } else { end.min(record_table.rebuilt_until) }
+        let end = match record_table.recreated_at >= end {
+            true => end,
+            false => end.min(record_table.rebuilt_until).min(record_table.lost_until),
+        };
+        if self.may_lack_restored_records(record_table) { end.max(self.created_at) } else { end }
     }
 
     /// Returns `None` only if this table has the commits of `claim`, which is for its present name.
@@ -155,7 +174,9 @@ impl TableOrigin {
             return None;
         }
         let is_later_restore = self.is_restored && self.created_at > timestamp;
-        if let RestoreEvidence::Listed { ids, restored_at } = restores
+        if is_later_restore && record_table.is_some_and(|it| self.may_lack_restored_records(it)) {
+            return Some(CommitLoss::Restore);
+        } else if let RestoreEvidence::Listed { ids, restored_at } = restores
             && (is_later_restore
                 || (restored_at > Timestamp::MIN && self.created_at <= restored_at))
             && !ids.iter().any(|ids| ids.contains(&self.id.0))

@@ -171,3 +171,34 @@ fn refuse_an_unlisted_table_that_was_published_with_a_restored_record() {
         assert_eq!(table.find_commit_loss(&claim), Some(CommitLoss::Restore));
     }
 }
+
+#[test]
+fn distrust_the_records_of_a_restore_that_precedes_their_recovery() {
+    let end = Timestamp(10);
+    let rebuilt = TableOrigin { lost_until: end, rebuilt_until: end, ..KEY_TABLE };
+    for (created_at, is_lost) in [(Timestamp(9), true), (Timestamp(11), false)] {
+        let table = TableOrigin { id: CollectionId(2), created_at, is_restored: true, ..KEY_TABLE };
+        let claim = CommitClaim {
+            timestamp: Timestamp(5),
+            written: WrittenHistory::Id(CollectionId(1)),
+            restores: RestoreEvidence::Unmarked,
+            record_table: Some(&rebuilt),
+        };
+        assert_eq!(table.find_commit_loss(&claim), is_lost.then_some(CommitLoss::Restore));
+        assert_eq!(table.get_orphan_end(&rebuilt) > claim.timestamp, is_lost);
+    }
+}
+
+#[test]
+fn bound_the_orphans_of_an_origin_without_loss_ends_by_its_recoveries() {
+    let decode_origin = |lost_until: u64| -> TableOrigin {
+        let fields = serde_json::json!({
+            "id": 1, "created_at": 0, "is_restored": false, "lost_until": lost_until,
+        });
+        serde_json::from_value(fields).unwrap()
+    };
+    let (intact, recovered) = (decode_origin(0), decode_origin(10));
+    assert_eq!(recovered.get_orphan_end(&recovered), Timestamp(10));
+    assert_eq!(recovered.get_orphan_end(&intact), Timestamp::MIN);
+    assert_eq!(intact.get_orphan_end(&recovered), Timestamp::MIN);
+}

@@ -98,3 +98,29 @@ async fn restore_all_or_none_of_the_collections_of_a_publication() {
         assert!(message.contains("other collections of its restore"), "{message}");
     }
 }
+
+#[test]
+fn complete_the_origins_that_an_older_release_has_saved() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let location = get_path(&old, "backup");
+    let commit_lines = |cluster: &TestCluster, count: usize| {
+        let line = "{\"writes\": [{\"table\": \"t/a\", \"key\": \"k\", \"value\": \"\"}]}\n";
+        cluster.run_with_input(&["commit", "--stream", "t/stream"], line.repeat(count))
+    };
+    old.run(&["collection", "create", "t/a"]);
+    commit_lines(&old, 1).expect_success();
+    old.run(&["collection", "drop", "t/a"]);
+    old.run(&["collection", "create", "t/a", "t/b"]);
+    drop(start_backup(&old, &location));
+    // Release 0.6.0 does not write this field.
+    let base = list_files(format!("{location}/bases")).remove(0);
+    let text = zstd::decode_all(&std::fs::read(&base).unwrap()[..]).unwrap();
+    let (text, field) = (String::from_utf8(text).unwrap(), ",\"is_name_reused\":true");
+    assert!(text.contains(field));
+    std::fs::write(&base, zstd::encode_all(text.replace(field, "").as_bytes(), 0).unwrap())
+        .unwrap();
+
+    wait_for_coverage(&start_backup(&old, &location), old.commit_row("t/b", "k", ""));
+    new.run(&["restore", &location]);
+    commit_lines(&new, 2).expect_error("fenced");
+}

@@ -84,6 +84,11 @@ impl LossCheck {
     }
 }
 
+/// Only a forced recovery raises a version floor after the creation, and a move keeps it.
+fn get_accepted_loss_end(state: &Collection) -> Option<Timestamp> {
+    Some(Timestamp(state.version_floor)).filter(|floor| *floor > state.created_at)
+}
+
 impl Partition {
     pub(super) fn record_shared_commit(&mut self, transaction: &Transaction, timestamp: Timestamp) {
         for table in iter_written(&transaction.part).filter(|_| self.rules >= Rules::Version3) {
@@ -180,10 +185,8 @@ impl Partition {
 
     /// Returns the end of the latest forced recovery that may have affected `state`, or `MIN`.
     pub(super) fn get_loss_end(&self, state: &Collection) -> Timestamp {
-        // Only a forced recovery raises a version floor after the creation, and a move keeps it.
-        let floor = Some(Timestamp(state.version_floor)).filter(|floor| *floor > state.created_at);
         let ends = self.loss_check.iter_intervals(state).map(|interval| interval.end);
-        ends.chain(floor).max().unwrap_or_default()
+        ends.chain(get_accepted_loss_end(state)).max().unwrap_or_default()
     }
 
     /// Like `check_acceptance`, for a command whose outcome reveals the state of `id`.
@@ -351,6 +354,8 @@ impl Partition {
         for id in self.list_refused_ids(names) {
             let loss_end = self.get_loss_end(&self.collections[&id]);
             let state = self.collections.get_mut(&id).expect("a refused collection exists");
+            // Before version 6, an accepted loss did not record whether it was of a shared commit.
+            let earlier_shared_end = state.shared_loss_end.or(get_accepted_loss_end(state));
             // From here on, only the floor shows the loss. A lost creation was repeated after its end.
             // Any other source has the floor from the recovery, and keeps its history version.
             let is_floor_missing = Timestamp(state.version_floor) <= state.created_at;
@@ -364,7 +369,7 @@ impl Partition {
                 let intervals = self.loss_check.iter_intervals(state);
                 let ends = intervals.filter(|it| state.has_shared_commit(it)).map(|it| it.end);
                 state.shared_loss_end =
-                    ends.chain(state.shared_loss_end).max().or(Some(Timestamp::MIN));
+                    ends.chain(earlier_shared_end).max().or(Some(Timestamp::MIN));
             }
             let intervals = self.loss_check.iter_intervals(state);
             let shared =

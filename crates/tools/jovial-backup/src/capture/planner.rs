@@ -195,21 +195,26 @@ impl Planner<'_> {
         }
     }
 
-    /// Records the origin of each table that has begun a history or has been renamed.
+    /// Records the origin of each table that has begun a history or has been renamed. The first segment
+    /// of a capture records all, since an older release may have written them without some fields.
     async fn read_origins(
         &mut self,
         described: &[(Collection, CollectionDescription)],
     ) -> Result<()> {
+        let is_first = self.capture.confirmed_at.get().is_none();
         let changed = described.iter().filter(|(collection, it)| {
             let known = &self.state.collections[&collection.id()];
             collection.kind() == CollectionKind::Table
-                && ((known.history_version, known.created_at)
-                    != (it.history_version, it.created_at)
+                && (is_first
+                    || (known.history_version, known.created_at)
+                        != (it.history_version, it.created_at)
                     || known.origin.is_some_and(|origin| origin.name_version != it.name_version))
         });
         let changed = Vec::from_iter(changed.map(|(table, description)| (table, description)));
         for origin in self.client.find_origins(changed).await? {
-            self.get_mut(origin.id).origin = Some(origin);
+            if self.state.collections[&origin.id].origin != Some(origin) {
+                self.get_mut(origin.id).origin = Some(origin);
+            }
         }
         Ok(())
     }

@@ -260,6 +260,22 @@ fn refuse_every_collection_of_a_rebuilt_partition_until_it_is_accepted() {
 }
 
 #[test]
+fn keep_a_shared_loss_that_was_accepted_before_the_upgrade() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    fixture.decide(1, Decision::Commit(Timestamp(110)));
+    fixture.record_loss();
+    let accept = Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()]));
+    let mut entry = Entry::new(Timestamp(700), Timestamp::MIN, vec![accept]);
+    entry.rules = Rules::Version5;
+    fixture.partition.apply_entry(&entry, &mut Vec::new(), drop);
+    fixture.apply(800, Command::UpdateLosses(LossUpdate::Record(Vec::new())));
+    fixture.complete_forced_recovery();
+    fixture.accept_table(2000);
+    assert!(fixture.partition.collections[&TABLE].shared_loss_end >= Some(LOST_INTERVAL.end));
+}
+
+#[test]
 fn refuse_a_collection_whose_creation_was_lost_and_serve_a_later_one() {
     let mut fixture = Fixture::default();
     fixture.recover_with(|it| it.place(TABLE, false, PlacementRole::Owner(None)));

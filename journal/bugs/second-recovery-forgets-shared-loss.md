@@ -1,0 +1,7 @@
+# A second forced recovery forgot a loss from before the upgrade
+
+- **Found by** a tester of the operator's tools.
+- **Shows as** an import that is applied twice. One recovery before the finalization loses its progress, and a later one, which loses nothing, ends the refusal.
+- **Cause:** a missing `shared_loss_end` stands for `lost_until`, but the second acceptance took it for no loss.
+- **Fix:** it starts from the earlier accepted loss. There is no cost.
+- **Test:** `keep_a_shared_loss_that_was_accepted_before_the_upgrade`.
