@@ -62,7 +62,9 @@ impl DataPlane {
         if failed_node.is_some() || previous != Some(leader) {
             (self.next_check_at, self.next_follow_at) = (now, now);
         }
-        self.coordinator.handle_leader_found(now, partition, leader, &mut self.coordinator_actions);
+        if self.find_leader_node(partition) == Some(leader) {
+            self.coordinator.record_leader(partition, leader);
+        }
     }
 
     /// Asks the replicas of `partition` which of them leads it.

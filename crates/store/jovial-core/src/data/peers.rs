@@ -229,6 +229,7 @@ impl DataPlane {
     /// Sends everything that may be sent. Returns whether any of it was for this node.
     pub(super) fn flush_outbox(&mut self, now: Now, outputs: &mut Vec<Output>) -> bool {
         self.send_write_charges(now, outputs);
+        self.coordinator.repeat_requests(now.monotonic, &mut self.coordinator_actions);
         for action in std::mem::take(&mut self.coordinator_actions) {
             match action {
                 CoordinatorAction::Send(partition, request) => {

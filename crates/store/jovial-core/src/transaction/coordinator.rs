@@ -8,7 +8,8 @@
 //! 2. Answer the client as soon as the outcome is known, and send `Decide` to those that may have voted yes.
 //! 3. When all have logged a commit, send `Settle`, which lets them forget it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::time::Duration;
 
 use jovial_proto::data::Outcome;
@@ -154,6 +155,9 @@ pub struct Coordinator {
     average_vote_time: Duration,
     /// A lower bound on the recovery timeout, and when it expires.
     recovery_backoff: Option<(Duration, Monotonic)>,
+    /// These two wait for `repeat_requests`.
+    losses: BTreeSet<(NodeId, Option<GroupId>)>,
+    found_leaders: BTreeMap<GroupId, NodeId>,
 }
 
 impl Coordinator {
@@ -375,29 +379,35 @@ impl Coordinator {
 
     /// Records that the requests sent to `node` so far may be lost: those for `partition`, or all.
     pub fn record_loss(&mut self, node: NodeId, partition: Option<GroupId>) {
-        for participant in self.tasks.values_mut().flat_map(|task| &mut task.participants) {
-            let is_affected = partition.is_none_or(|it| it == participant.partition);
-            participant.recipient.take_if(|recipient| *recipient == node && is_affected);
-        }
+        self.losses.insert((node, partition));
     }
 
-    /// Repeats the requests to `partition` that `leader`, which has answered a probe, may not have.
-    pub fn handle_leader_found(
-        &mut self,
-        now: Monotonic,
-        partition: GroupId,
-        leader: NodeId,
-        actions: &mut Vec<CoordinatorAction>,
-    ) {
+    /// Records that `leader` has answered a probe, and gets the next requests to `partition`.
+    pub fn record_leader(&mut self, partition: GroupId, leader: NodeId) {
+        self.found_leaders.insert(partition, leader);
+    }
+
+    /// Applies the recorded losses, and repeats the requests that a recorded leader may not have. Call
+    /// it before `actions` are sent. It is one pass for any number of answers, since a node that
+    /// resumes gives one for each probe and each request that it has missed.
+    pub fn repeat_requests(&mut self, now: Monotonic, actions: &mut Vec<CoordinatorAction>) {
+        if self.losses.is_empty() && self.found_leaders.is_empty() {
+            return;
+        }
+        let (losses, leaders) = (take(&mut self.losses), take(&mut self.found_leaders));
         for (id, task) in &mut self.tasks {
+            for Participant { partition, recipient, .. } in &mut task.participants {
+                let scopes = [None, Some(*partition)];
+                recipient.take_if(|node| scopes.iter().any(|it| losses.contains(&(*node, *it))));
+            }
             let is_decided = task.outcome.is_some();
             task.send_requests(now, *id, actions, |participant| {
                 let is_overdue = || {
                     now >= participant.requested_at + RESEND_TIMEOUT
                         && (is_decided || !participant.has_large_request())
                 };
-                participant.partition == partition
-                    && (participant.recipient != Some(leader) || is_overdue())
+                let leader = leaders.get(&participant.partition);
+                leader.is_some_and(|it| participant.recipient != Some(*it) || is_overdue())
             });
         }
     }
@@ -490,7 +500,8 @@ mod tests {
             coordinator.start_commit(Monotonic::ZERO, caller, shares.into(), actions);
             send_to_leader(&mut coordinator, actions);
             let now = Monotonic::ZERO + TASK_TIMEOUT;
-            coordinator.handle_leader_found(now, PARTICIPANTS[0], LEADER, actions);
+            coordinator.record_leader(PARTICIPANTS[0], LEADER);
+            coordinator.repeat_requests(now, actions);
             assert_eq!(send_to_leader(&mut coordinator, actions), usize::from(!is_large));
             coordinator.check_timeouts(now, actions);
             assert_eq!(coordinator.is_idle(), !is_large, "value_bytes={value_bytes}");
@@ -524,14 +535,33 @@ mod tests {
             coordinator.record_loss(LEADER, None);
             let id = build_shares(sequence)[0].id();
             coordinator.start_settlement(now, id, Timestamp(1), &[partition], actions);
+            coordinator.repeat_requests(now, actions);
             send_to_leader(&mut coordinator, actions);
         }
         coordinator.record_loss(NodeId(2), None);
         coordinator.record_loss(LEADER, Some(PARTICIPANTS[1]));
         for (leader, expected_count) in [(LEADER, 1), (LEADER, 0), (NodeId(2), 2)] {
-            coordinator.handle_leader_found(now, partition, leader, actions);
+            coordinator.record_leader(partition, leader);
+            coordinator.repeat_requests(now, actions);
             assert_eq!(send_to_leader(&mut coordinator, actions), expected_count);
         }
+    }
+
+    #[test]
+    fn repeat_a_request_once_for_all_answers_of_a_round() {
+        let (mut coordinator, now, actions) =
+            (Coordinator::default(), Monotonic::ZERO, &mut Vec::new());
+        for sequence in 0..10 {
+            let caller = Caller::new(ConnectionId(1), sequence);
+            coordinator.start_commit(now, caller, build_shares(sequence).into(), actions);
+        }
+        send_to_leader(&mut coordinator, actions);
+        for _ in 0..100 {
+            coordinator.record_loss(LEADER, Some(PARTICIPANTS[0]));
+            coordinator.record_leader(PARTICIPANTS[0], NodeId(2));
+        }
+        coordinator.repeat_requests(now, actions);
+        assert_eq!(actions.len(), 10);
     }
 
     #[test]
@@ -563,6 +593,7 @@ mod tests {
         assert_eq!(count_probes(&mut coordinator, vote_time), 0);
         assert_eq!(count_probes(&mut coordinator, RESEND_TIMEOUT), 2);
         coordinator.record_loss(LEADER, Some(PARTICIPANTS[0]));
+        coordinator.repeat_requests(Monotonic::ZERO, actions);
         assert_eq!(count_probes(&mut coordinator, PROBE_TIMEOUT), 1);
     }
 
