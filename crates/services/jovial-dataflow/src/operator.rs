@@ -2,6 +2,9 @@ use std::str::FromStr;
 
 use jovial_types::{Error, Result};
 
+/// An error quotes no more of a plan, since a worker logs it at each retry.
+const MAX_QUOTED_BYTES: usize = 64;
+
 /// What a view computes from its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operator {
@@ -27,7 +30,8 @@ impl FromStr for Operator {
             "union" => Ok(Self::Union),
             "join" => Ok(Self::Join),
             _ => Err(Error::invalid(format!(
-                "unknown view operator {name:?}: expected count, sum, union or join"
+                "unknown view operator {:?}: expected count, sum, union or join",
+                &name[..name.floor_char_boundary(MAX_QUOTED_BYTES)]
             ))),
         }
     }

@@ -3,8 +3,8 @@
 //! A view is a source and a definition, which no transaction can change together. It exists while
 //! it has both. A creation makes the source hidden, commits the definition and publishes the source;
 //! a drop marks the definition, drops the source and retracts the definition. After a crash that
-//! follows the first commit of either, the next creation or drop of any view completes it.
-//! Controllers lack the rights to do so.
+//! follows the first commit of either, the tenant's next creation, or the next drop of any view,
+//! completes it. Controllers lack the rights to do so.
 //!
 //! The mark commits only if the view has no reader, and a reader's definition only if the view has
 //! no mark, so one of two concurrent calls fails.
@@ -14,8 +14,8 @@ use std::slice;
 
 use futures::FutureExt;
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
-    ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
+    Lease, ReadHold, ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
 };
 use serde::de::DeserializeOwned;
 
@@ -25,6 +25,9 @@ use crate::definition::{
     get_assignments_table_spec, get_views_table_spec, validate_cluster_name,
 };
 use crate::drops::resume_drop;
+use crate::outlines::{
+    check_definition_bytes, get_tenant, read_definitions, read_outlines, read_upstream_outlines,
+};
 use crate::succession::settle_record;
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
@@ -63,14 +66,25 @@ pub async fn create_views(
         validate_cluster_name(&spec.cluster)?;
         validate_plan(workload, &spec.plan, spec.inputs.len())?;
     }
-    repair_views(lease).await?;
+    let names = specs.iter().flat_map(|spec| spec.inputs.iter().chain([&spec.name]));
+    let names = Vec::from_iter(names.map(String::as_str));
+    repair_records(lease, &read_upstream_outlines(client, &names).await?).await?;
+    let mut added_bytes = BTreeMap::<_, usize>::new();
+    for spec in specs {
+        let input_bytes: usize = spec.inputs.iter().map(String::len).sum();
+        *added_bytes.entry(get_tenant(&spec.name)).or_default() += spec.plan.len() + input_bytes;
+    }
+    for (tenant, bytes) in &added_bytes {
+        check_definition_bytes(client, tenant, *bytes).await?;
+    }
     let mut inputs = Vec::new();
     for spec in specs {
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
+    let sources = inputs.iter().flatten().filter(|input| input.kind() == CollectionKind::Source);
+    let source_names = Vec::from_iter(sources.map(Collection::name));
     // A view that is dropped before this read has no definition in it, and fails the next check.
-    let existing: Vec<DefinitionRecord> =
-        read_records(client, &get_views_table_spec().name).await?;
+    let existing = read_upstream_outlines(client, &source_names).await?;
     let distinct_inputs = Vec::from_iter(BTreeSet::from_iter(inputs.iter().flatten().cloned()));
     check_inputs(client, &distinct_inputs).await?;
     check_chains(&existing, &distinct_inputs, None)?;
@@ -106,8 +120,12 @@ pub async fn create_views(
             return Err(Error::new(ErrorKind::NotFound, format!("collection {input} was dropped")));
         }
         if !upstream.is_empty() {
-            let records = read_records(client, &get_views_table_spec().name).await?;
+            let records = read_upstream_outlines(client, &source_names).await?;
             check_chains(&records, &distinct_inputs, None)?;
+        }
+        // Of concurrent creations, the last to commit counts them all.
+        for tenant in added_bytes.keys() {
+            check_definition_bytes(client, tenant, 0).await?;
         }
         client.publish_collections(&outputs).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => {
@@ -203,8 +221,14 @@ pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Resu
 /// Publishes the hidden outputs that have a definition, completes the drops that have begun, and
 /// removes the definitions that have been replaced. Returns the definitions that it found, including those.
 pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
+    let records = read_definitions(lease.client(), None).await?;
+    repair_records(lease, &records).await?;
+    Ok(records.into_iter().map(|record| record.view).collect())
+}
+
+/// Like [`repair_views`] for `records`, which may be outlines, and include the views that they read.
+pub(crate) async fn repair_records(lease: &Lease, records: &[DefinitionRecord]) -> Result<()> {
     let client = lease.client();
-    let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
     let ids: Vec<_> = records.iter().map(|record| record.view.output.id).collect();
     let mut hidden_ids = Vec::new();
     for (record, entry) in records.iter().zip(client.get_catalog_entries(&ids).await?) {
@@ -226,7 +250,7 @@ pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
         // An output's creator may have dropped it meanwhile.
         ignore_not_found(client.publish_collections(&outputs).await)?;
     }
-    Ok(records.into_iter().map(|record| record.view).collect())
+    Ok(())
 }
 
 pub(crate) async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
@@ -294,13 +318,20 @@ pub(crate) fn validate_plan(workload: &dyn Workload, plan: &str, input_count: us
 
 /// Returns every view, in order of name. One that is being replaced has its new definition.
 pub async fn list_views(client: &Client) -> Result<Vec<ViewDefinition>> {
-    Ok(list_records(client).await?.into_iter().map(|record| record.view).collect())
+    let records = select_visible(client, read_definitions(client, None).await?).await?;
+    Ok(records.into_iter().map(|record| record.view).collect())
 }
 
-/// Returns the records whose outputs are visible, with the current names and in their order.
-pub(crate) async fn list_records(client: &Client) -> Result<Vec<DefinitionRecord>> {
-    let mut records: Vec<DefinitionRecord> =
-        read_records(client, &get_views_table_spec().name).await?;
+/// Returns the outlines of all views, as [`select_visible`] does.
+pub(crate) async fn list_outlines(client: &Client) -> Result<Vec<DefinitionRecord>> {
+    select_visible(client, read_outlines(client, None).await?).await
+}
+
+/// Returns the `records` whose outputs are visible, with the current names and in their order.
+pub(crate) async fn select_visible(
+    client: &Client,
+    mut records: Vec<DefinitionRecord>,
+) -> Result<Vec<DefinitionRecord>> {
     let views = records.iter().flat_map(DefinitionRecord::iter_definitions);
     let ids = BTreeSet::from_iter(views.flat_map(|it| it.iter_collections()).map(|it| it.id));
     let entries = client.get_catalog_entries(&Vec::from_iter(ids)).await?.into_iter().flatten();

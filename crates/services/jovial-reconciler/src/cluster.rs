@@ -8,7 +8,7 @@ use jovial_client::{
 use serde::{Deserialize, Serialize};
 
 use crate::ViewState;
-use crate::catalog::{ensure_table, list_records, read_records, replace_contents};
+use crate::catalog::{ensure_table, list_outlines, read_records, replace_contents};
 use crate::definition::{
     decode_records, encode_record, get_clusters_table_spec, validate_cluster_name,
 };
@@ -19,7 +19,7 @@ pub(crate) const DEFAULT_REPLICA_COUNT: usize = 1;
 const MAX_REPLICA_COUNT: usize = 16;
 
 /// A row of the table. A cluster without one has the defaults.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSettings {
     pub cluster: String,
     pub replica_count: usize,
@@ -86,7 +86,7 @@ pub async fn set_issued_replica_count(
 pub async fn list_clusters(client: &Client) -> Result<Vec<ClusterStatus>> {
     let table_name = get_clusters_table_spec().name;
     let settings = read_records::<ClusterSettings>(client, &table_name);
-    let (settings, records) = tokio::try_join!(settings, list_records(client))?;
+    let (settings, records) = tokio::try_join!(settings, list_outlines(client))?;
     let mut membership = client.watch_membership(None);
     let (observation, membership) =
         tokio::try_join!(Observation::collect(client, &records), membership.next_membership())?;

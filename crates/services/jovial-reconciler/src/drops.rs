@@ -6,18 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, Lease,
-    LeaseOptions, OwnerKind, ReadTarget, Result, Snapshot, Transaction, is_rename_error,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange,
+    Lease, LeaseOptions, OwnerKind, ReadTarget, Result, Snapshot, Transaction, is_rename_error,
 };
 
+use crate::CollectionReference;
 use crate::catalog::{
-    ensure_table, ignore_not_found, read_records, retract_definition, select_live_ids,
+    ensure_table, ignore_not_found, list_outlines, repair_records, retract_definition,
+    select_live_ids,
 };
 use crate::definition::{
     DefinitionRecord, DropTarget, decode_records, encode_record, get_views_table_spec,
 };
+use crate::outlines::{OutlineSnapshot, read_outlines};
 use crate::succession::settle_record;
-use crate::{CollectionReference, list_views, repair_views};
 
 /// What a drop does about the views that read its collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +50,7 @@ pub async fn drop_collections(
     }
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "drop")).await?;
     let drop_all = async {
-        repair_views(&lease).await?;
+        repair_records(&lease, &read_outlines(client, None).await?).await?;
         let names = list_view_names(client).await?;
         let views = drop_with_views(&lease, collections, mode, &is_authorized, &names).await?;
         let others = views.iter().filter(|it| !ids.contains(&it.id));
@@ -178,7 +180,8 @@ async fn remove_mark(lease: &Lease, marked: &DefinitionRecord) -> Result<()> {
 type ViewNames = BTreeMap<CollectionId, String>;
 
 async fn list_view_names(client: &Client) -> Result<ViewNames> {
-    Ok(list_views(client).await?.into_iter().map(|it| (it.output.id, it.output.name)).collect())
+    let outputs = list_outlines(client).await?.into_iter().map(|record| record.view.output);
+    Ok(outputs.map(|output| (output.id, output.name)).collect())
 }
 
 fn get_name<'a>(names: &'a ViewNames, output: &'a CollectionReference) -> &'a str {
@@ -191,7 +194,7 @@ async fn has_affected_view(
     ids: &BTreeSet<CollectionId>,
     mode: DropMode,
 ) -> Result<bool> {
-    match read_records::<DefinitionRecord>(client, &get_views_table_spec().name).await {
+    match read_outlines(client, None).await {
         Ok(records) => {
             let views = records.iter().flat_map(DefinitionRecord::iter_definitions);
             Ok(views.flat_map(|view| view.iter_collections()).any(|it| ids.contains(&it.id)))
@@ -208,18 +211,19 @@ async fn has_affected_view(
 }
 
 fn describe_incomplete_drop(error: Error) -> Error {
-    let message = format!(
-        "the next creation or drop of a view completes or cancels the drop of the views: {error}"
-    );
+    let message =
+        format!("the next drop of a view completes or cancels the drop of the views: {error}");
     Error::new(ErrorKind::Indeterminate, message)
 }
 
 /// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let client = lease.client();
-    let (defined, names) = (repair_views(lease).await?, list_view_names(client).await?);
+    let defined = read_outlines(client, None).await?;
+    repair_records(lease, &defined).await?;
+    let names = list_view_names(client).await?;
     let Some((id, _)) = names.iter().find(|(_, current)| *current == name) else {
-        let was_defined = defined.iter().any(|view| get_name(&names, &view.output) == name);
+        let was_defined = defined.iter().any(|it| get_name(&names, &it.view.output) == name);
         if was_defined || drop_undefined_output(client, name).await? {
             return Ok(());
         }
@@ -279,68 +283,65 @@ async fn write_marks(
     is_authorized: &(impl Fn(&str) -> bool + Sync),
     names: &ViewNames,
 ) -> Result<Marks> {
-    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
-    let revisions = fetch_replaced_revisions(lease.client()).await?;
+    // A reader may belong to any tenant.
+    let snapshot = OutlineSnapshot::read(lease.client(), KeyRange::all()).await?;
+    let revisions = fetch_replaced_revisions(lease.client(), snapshot.outlines()).await?;
     let select_effective = |record: &DefinitionRecord| {
         record.select_definition(revisions.get(&record.view.output.id).copied()).clone()
     };
-    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
-        let mut records = Vec::from_iter(snapshot.rows(0).filter_map(decode_row));
-        records.retain(|(_, record)| !record.is_dropping);
+    let plan = |outlines: &[DefinitionRecord]| {
+        let mut records = Vec::from_iter(outlines.iter().filter(|record| !record.is_dropping));
         // Each collection to drop, with the target that it depends on.
         let mut targets = targets.clone();
         let mut dropped =
-            Vec::from_iter(records.extract_if(.., |it| targets.contains_key(&it.1.view.output.id)));
+            Vec::from_iter(records.extract_if(.., |it| targets.contains_key(&it.view.output.id)));
         loop {
             let find_target = |record: &DefinitionRecord| {
                 select_effective(record).inputs.iter().find_map(|it| targets.get(&it.id).copied())
             };
-            let readers = Vec::from_iter(records.extract_if(.., |it| find_target(&it.1).is_some()));
+            let readers = Vec::from_iter(records.extract_if(.., |it| find_target(it).is_some()));
             if readers.is_empty() {
                 break;
             }
-            let outputs = Vec::from_iter(readers.iter().map(|(_, record)| &record.view.output));
+            let outputs = Vec::from_iter(readers.iter().map(|record| &record.view.output));
             check_readers(
                 &Vec::from_iter(outputs.iter().map(|it| get_name(names, it))),
                 mode,
                 is_authorized,
             )?;
-            let inherited =
-                readers.iter().map(|(_, it)| (it.view.output.id, find_target(it).flatten()));
+            let inherited = readers.iter().map(|it| (it.view.output.id, find_target(it).flatten()));
             let inherited = Vec::from_iter(inherited);
             targets.extend(inherited);
             dropped.extend(readers);
         }
-        records.retain(|(_, record)| record.iter_inputs().any(|it| targets.contains_key(&it.id)));
-        let mut withdrawn_records = Vec::new();
-        for (row, record) in records {
-            let effective = select_effective(&record);
+        records.retain(|record| record.iter_inputs().any(|it| targets.contains_key(&it.id)));
+        let (mut withdrawn_records, mut changed_records) = (Vec::new(), Vec::new());
+        for record in records {
+            let effective = select_effective(record);
             let mut changed = record.keep_definition(&effective);
             if effective.revision != record.view.revision {
                 check_readers(&[get_name(names, &effective.output)], mode, is_authorized)?;
-                changed = DefinitionRecord { is_withdrawn: true, ..record };
+                changed = DefinitionRecord { is_withdrawn: true, ..record.clone() };
                 withdrawn_records.push(changed.clone());
             }
-            transaction.write(&table, row.key, row.value, -row.diff);
-            transaction.write(&table, row.key, &encode_record(&changed), 1);
+            changed_records.push(changed);
         }
-        let mut records = Vec::new();
-        for (row, record) in dropped {
+        let mark_record = |record: &DefinitionRecord| {
             let drop_target = targets[&record.view.output.id];
-            let marked = DefinitionRecord { is_dropping: true, drop_target, ..record };
-            transaction.write(&table, row.key, row.value, -row.diff);
-            transaction.write(&table, row.key, &encode_record(&marked), 1);
-            records.push(marked);
-        }
-        Ok(Marks { records, withdrawn_records })
+            DefinitionRecord { is_dropping: true, drop_target, ..record.clone() }
+        };
+        let records = Vec::from_iter(dropped.into_iter().map(mark_record));
+        changed_records.extend(records.iter().cloned());
+        Ok((changed_records, Marks { records, withdrawn_records }))
     };
-    Ok(lease.read_then_write(&[ReadTarget::all(&table)], plan).await?.1)
+    snapshot.update_records(lease, plan).await
 }
 
-/// Returns the output's revision for each view that has two definitions.
-async fn fetch_replaced_revisions(client: &Client) -> Result<BTreeMap<CollectionId, u64>> {
-    let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
+/// Returns the output's revision for each of `records` that has two definitions.
+async fn fetch_replaced_revisions(
+    client: &Client,
+    records: &[DefinitionRecord],
+) -> Result<BTreeMap<CollectionId, u64>> {
     let replaced = records.iter().filter(|record| record.predecessor.is_some());
     let ids = Vec::from_iter(replaced.map(|record| record.view.output.id));
     let mut revisions = BTreeMap::new();

@@ -14,13 +14,24 @@ use crate::retry::RETRY_DELAY;
 
 /// Calls `publish` with the records of the table `table_name`, at first and after each change. A
 /// table that does not exist has none. Fails only if the credential may not read it.
-pub(crate) async fn follow_table<T: DeserializeOwned>(
+pub(crate) async fn follow_table<T: DeserializeOwned + Clone>(
     lease: &Lease,
     table_name: &str,
+    publish: impl FnMut(Vec<T>),
+) -> Result<Infallible> {
+    follow_selected_records(lease, table_name, |_| true, publish).await
+}
+
+/// Like [`follow_table`], but keeps only the records for which `is_selected` is true, which must
+/// depend on the record alone. A change of other records causes no call of `publish`.
+pub(crate) async fn follow_selected_records<T: DeserializeOwned + Clone>(
+    lease: &Lease,
+    table_name: &str,
+    is_selected: impl Fn(&T) -> bool,
     mut publish: impl FnMut(Vec<T>),
 ) -> Result<Infallible> {
     loop {
-        let Err(error) = listen_to_table(lease, table_name, &mut publish).await;
+        let Err(error) = listen_to_table(lease, table_name, &is_selected, &mut publish).await;
         match error.kind {
             ErrorKind::Denied | ErrorKind::Invalid => return Err(error),
             ErrorKind::NotFound => {
@@ -41,9 +52,10 @@ async fn wait_for_table(client: &Client, table_name: &str) -> Result<()> {
     Ok(())
 }
 
-async fn listen_to_table<T: DeserializeOwned>(
+async fn listen_to_table<T: DeserializeOwned + Clone>(
     lease: &Lease,
     table_name: &str,
+    is_selected: impl Fn(&T) -> bool,
     publish: &mut impl FnMut(Vec<T>),
 ) -> Result<Infallible> {
     let targets = [ReadTarget::all(&lease.client().resolve_collection(table_name).await?)];
@@ -52,22 +64,24 @@ async fn listen_to_table<T: DeserializeOwned>(
     let options = ListenOptions { progress_interval, is_held: false, ..ListenOptions::default() };
     let start = ListenStart::Snapshot(ReadTime::Latest);
     let mut listen = lease.listen_with(&targets, start, options).await?;
-    let mut counts = BTreeMap::<(Vec<u8>, Vec<u8>), i128>::new();
+    let mut counts = BTreeMap::<(Vec<u8>, Vec<u8>), (i128, T)>::new();
     let mut unpublished_timestamp = Some(listen.start_timestamp());
     loop {
         let batch = listen.next_batch().await?;
         for chunk in &batch.updates {
-            unpublished_timestamp = Some(chunk.timestamp);
             for row in chunk.rows.iter() {
-                *counts.entry((row.key.into(), row.value.into())).or_default() +=
-                    i128::from(row.diff);
+                let record = decode_records([Row { diff: 1, ..row }]).pop().filter(&is_selected);
+                if let Some(record) = record {
+                    unpublished_timestamp = unpublished_timestamp.max(Some(chunk.timestamp));
+                    let entry = counts.entry((row.key.into(), row.value.into()));
+                    entry.or_insert((0, record)).0 += i128::from(row.diff);
+                }
             }
         }
         if unpublished_timestamp.take_if(|timestamp| *timestamp < batch.upper).is_some() {
-            counts.retain(|_, count| *count != 0);
-            let records = counts.iter().filter(|(_, count)| **count > 0);
-            let rows = records.map(|((key, value), _)| Row { key, value, diff: 1 });
-            publish(decode_records(rows));
+            counts.retain(|_, (count, _)| *count != 0);
+            let records = counts.values().filter(|(count, _)| *count > 0);
+            publish(records.map(|(_, record)| record.clone()).collect());
         }
     }
 }

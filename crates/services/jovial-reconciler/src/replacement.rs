@@ -6,7 +6,7 @@
 //! 3. [`wait_for_replacement`] sees the revision and removes the predecessor. If every new replica
 //!    has failed, it withdraws the successor instead.
 //!
-//! Step 2 needs no caller. After a crash, the next change of any view removes the definition that has
+//! Step 2 needs no caller. After a crash, the next change of a view of the tenant removes the definition that has
 //! ended. [`crate::succession`] decides between step 2 and a withdrawal.
 
 use std::collections::BTreeSet;
@@ -19,16 +19,20 @@ use jovial_client::{
 };
 
 use crate::catalog::{
-    check_chains, check_inputs, ignore_conflict, ignore_not_found, list_records, read_records,
-    read_view_assignments, validate_plan,
+    check_chains, check_inputs, ignore_conflict, ignore_not_found, list_outlines,
+    read_view_assignments, repair_records, select_visible, validate_plan,
 };
 use crate::creation_hold::CreationHold;
-use crate::definition::{DefinitionRecord, get_views_table_spec};
-use crate::replica::{Reports, read_reports};
-use crate::succession::{
-    find_common_failure, resolve_output, settle_record, update_record, withdraw_successor,
+use crate::definition::DefinitionRecord;
+use crate::outlines::{
+    check_definition_bytes, get_tenant, read_definitions, read_outlines, read_upstream_outlines,
 };
-use crate::{ViewDefinition, Workload, repair_views, retry_transient};
+use crate::replica::{Reports, read_view_reports};
+use crate::succession::{
+    OutlineCheck, find_common_failure, resolve_output, settle_record, update_record,
+    withdraw_successor,
+};
+use crate::{ViewDefinition, Workload, retry_transient};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -72,7 +76,8 @@ pub async fn begin_issued_replacement(
     issued_at: Option<Timestamp>,
 ) -> Result<ViewDefinition> {
     validate_plan(workload, plan, inputs.len())?;
-    repair_views(lease).await?;
+    let names = Vec::from_iter(inputs.iter().map(String::as_str).chain([name]));
+    repair_records(lease, &read_upstream_outlines(lease.client(), &names).await?).await?;
     let inputs = lease.client().resolve_current_collections(inputs).await?;
     let mut request = Request { lease, name, plan, inputs, issued_at, may_have_cancelled: false };
     loop {
@@ -109,7 +114,8 @@ impl Request<'_> {
     /// Returns the requested definition, or `None` if the record has changed during the attempt.
     async fn write_record(&mut self) -> Result<Option<ViewDefinition>> {
         let (lease, client, name) = (self.lease, self.lease.client(), self.name);
-        let records = list_records(client).await?;
+        let records = read_definitions(client, Some(get_tenant(name))).await?;
+        let records = select_visible(client, records).await?;
         let is_named = |it: &&DefinitionRecord| it.view.output.name == name;
         let Some(record) = records.iter().find(is_named) else {
             let message = format!("view does not exist: name={name:?}");
@@ -128,10 +134,13 @@ impl Request<'_> {
         let revision = client.describe_collection(&output).await?.revision;
         let effective = record.select_definition(Some(revision));
         // A request that is refused cancels nothing.
-        let hold = match self.is_requested(effective) {
-            true => None,
-            false => Some(self.hold_inputs(&records, effective, &output).await?),
-        };
+        let (mut hold, mut outlines) = (None, Vec::new());
+        if !self.is_requested(effective) {
+            self.check_growth(effective).await?;
+            // The view's readers may belong to any tenant.
+            outlines = list_outlines(client).await?;
+            hold = Some(self.hold_inputs(&outlines, effective, &output).await?);
+        }
         let mut settled = record.clone();
         if record.is_pending(revision) {
             let result = withdraw_successor(lease, record).await;
@@ -161,11 +170,11 @@ impl Request<'_> {
         }
         let changed_at = client.get_timestamp().await?.next();
         replacement.changed_at = replacement.changed_at.max(changed_at);
-        let check_records = |current: &[DefinitionRecord]| match hold {
-            Some(_) => self.check_upstream_views(&records, current, output.id()),
-            None => Ok(()),
+        let check = |current: &[DefinitionRecord]| {
+            self.check_upstream_views(&outlines, current, output.id())
         };
-        let result = update_record(lease, &settled, &replacement, check_records).await;
+        let check = hold.is_some().then_some::<OutlineCheck<'_>>(&check);
+        let result = update_record(lease, &settled, &replacement, check).await;
         if ignore_conflict(result)?.is_none() {
             return Ok(None);
         }
@@ -173,6 +182,18 @@ impl Request<'_> {
             hold.release_in_background(vec![output]);
         }
         Ok(Some(replacement.view))
+    }
+
+    /// Fails if the request is larger than `effective` by more than the tenant's share has left.
+    async fn check_growth(&self, effective: &ViewDefinition) -> Result<()> {
+        let old_bytes: usize = effective.inputs.iter().map(|input| input.name.len()).sum();
+        let new_bytes: usize = self.inputs.iter().map(|input| input.name().len()).sum();
+        match (self.plan.len() + new_bytes).saturating_sub(effective.plan.len() + old_bytes) {
+            0 => Ok(()),
+            bytes => {
+                check_definition_bytes(self.lease.client(), get_tenant(self.name), bytes).await
+            }
+        }
     }
 
     /// Holds the new inputs from a timestamp that the `effective` definition has reached.
@@ -252,7 +273,7 @@ pub async fn wait_for_replacement(lease: &Lease, view: &ViewDefinition) -> Resul
 /// Returns the outcome of the replacement by `view`, once that is final.
 async fn poll_replacement(lease: &Lease, view: &ViewDefinition) -> Result<Option<Result<()>>> {
     let (client, name) = (lease.client(), &view.output.name);
-    let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
+    let records = read_outlines(client, Some(get_tenant(name))).await?;
     let record = records.iter().find(|it| it.view.output.id == view.output.id);
     let describe = async { client.describe_collection(&resolve_output(client, view).await?).await };
     let description = ignore_not_found(describe.await)?.filter(|it| !it.is_dropped);
@@ -314,8 +335,9 @@ fn get_past_outcome(
 
 /// Returns why the stored definition `view` has failed, if it has on every replica.
 async fn find_failure(client: &Client, view: &ViewDefinition) -> Result<Option<String>> {
-    let (assignments, reports) =
-        tokio::try_join!(read_view_assignments(client, view), read_reports(client, &view.cluster))?;
+    let outputs = BTreeSet::from([view.output.id]);
+    let reports = read_view_reports(client, &view.cluster, &outputs);
+    let (assignments, reports) = tokio::try_join!(read_view_assignments(client, view), reports)?;
     let reports = Reports::from_iter(reports);
     let recorded = reports.get_failure(view).map(str::to_owned);
     Ok(recorded.or_else(|| find_common_failure(view, &assignments, &reports)))

@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use jovial_client::{Client, CollectionId, LeaseId, Result};
+use jovial_client::{Client, CollectionId, KeyRange, LeaseId, Result, Row};
 use serde::{Deserialize, Serialize};
 
 use crate::ViewDefinition;
 use crate::catalog::read_records;
-use crate::definition::{DefinitionId, get_replicas_table_spec};
+use crate::definition::{DefinitionId, decode_records, get_replicas_table_spec};
+use crate::outlines::scan_table;
 
 /// No lease has this id. Release 0.6.0 ignores its rows, as those of a worker that has left.
 const ALL_WORKERS: LeaseId = LeaseId(0);
@@ -159,6 +160,21 @@ impl Reports {
 
 pub(crate) async fn read_reports(client: &Client, cluster: &str) -> Result<Vec<Report>> {
     read_records(client, &get_replicas_table_spec(cluster).name).await
+}
+
+/// Returns the reports of `cluster` on the views whose outputs are `outputs`.
+pub(crate) async fn read_view_reports(
+    client: &Client,
+    cluster: &str,
+    outputs: &BTreeSet<CollectionId>,
+) -> Result<Vec<Report>> {
+    let is_selected =
+        |it: &Report| matches!(it, Report::Replica { view, .. } if outputs.contains(view));
+    let mut reports = Vec::new();
+    let visit =
+        |row: Row<'_>| reports.extend(decode_records([row]).into_iter().filter(is_selected));
+    scan_table(client, &get_replicas_table_spec(cluster).name, KeyRange::all(), visit).await?;
+    Ok(reports)
 }
 
 /// Returns the key of the rows of `worker`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jovial_client::diagnosis::{QUERY_TIMEOUT, StatusReport, ViewReport, format_duration};
 use jovial_client::{Client, Error, ErrorKind, OwnerKind, Result};
 
-use crate::catalog::list_records;
+use crate::catalog::list_outlines;
 use crate::view_state::{Observation, describe_replacement};
 use crate::{ViewState, ViewStatus};
 
@@ -19,7 +19,7 @@ pub async fn report_status(client: &Client) -> Result<StatusReport> {
     let client = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
     let unavailable = |cause| Err(Error::new(ErrorKind::Unavailable, cause));
     let observe = async {
-        let views = list_records(&client).await?;
+        let views = list_outlines(&client).await?;
         Ok((Observation::collect(&client, &views).await?, views))
     };
     let result = if report.available {

@@ -17,12 +17,13 @@ use jovial_client::{
     Client, Collection, Error, ErrorKind, Lease, ReadTarget, Result, Snapshot, Transaction,
 };
 
-use crate::catalog::{ensure_table, read_keyed_records, replace_contents};
+use crate::catalog::{read_keyed_records, replace_contents};
 use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
     get_replicas_table_spec, get_views_table_spec,
 };
-use crate::replica::{Report, Reports, encode_failure_key, read_reports};
+use crate::outlines::{OutlineSnapshot, get_key_range, get_tenant};
+use crate::replica::{Report, Reports, encode_failure_key, read_view_reports};
 use crate::{Assignment, ViewDefinition, ViewState};
 
 /// The durable state of one definition of a view.
@@ -132,7 +133,9 @@ pub(crate) fn find_common_failure(
 /// Ends the pending definition `view` if all its replicas have failed. Returns whether they have.
 pub(crate) async fn record_failure(lease: &Lease, view: &ViewDefinition) -> Result<bool> {
     let client = lease.client();
-    let reports = Reports::from_iter(read_reports(client, &view.cluster).await?);
+    let reports = Reports::from_iter(
+        read_view_reports(client, &view.cluster, &[view.output.id].into()).await?,
+    );
     let names = [get_assignments_table_spec, get_replicas_table_spec].map(|it| it(&view.cluster));
     let assignments = client.resolve_collection(&names[0].name).await?;
     let table = client.resolve_collection(&names[1].name).await?;
@@ -181,7 +184,7 @@ pub(crate) async fn withdraw_successor(
 ) -> Result<DefinitionRecord> {
     let marked = DefinitionRecord { is_withdrawn: true, ..record.clone() };
     if !record.is_withdrawn {
-        update_record(lease, record, &marked, |_| Ok(())).await?;
+        update_record(lease, record, &marked, None).await?;
     }
     settle_record(lease, &marked).await
 }
@@ -204,44 +207,41 @@ pub(crate) async fn settle_record(
         successor
     };
     let settled = record.keep_definition(remaining);
-    match update_record(lease, record, &settled, |_| Ok(())).await {
+    match update_record(lease, record, &settled, None).await {
         Err(error) if error.kind != ErrorKind::Conflict => Err(error),
         _ => Ok(settled),
     }
 }
 
-/// Changes `expected` to `replacement` if all records pass `check_records`. Fails with `conflict`
+/// A condition on the outlines of all views.
+pub(crate) type OutlineCheck<'a> = &'a (dyn Fn(&[DefinitionRecord]) -> Result<()> + Sync);
+
+/// Changes `expected` to `replacement` if the outlines pass `check_outlines`. Fails with `conflict`
 /// if the view has another record by now.
 pub(crate) async fn update_record(
     lease: &Lease,
     expected: &DefinitionRecord,
     replacement: &DefinitionRecord,
-    check_records: impl Fn(&[DefinitionRecord]) -> Result<()> + Sync,
+    check_outlines: Option<OutlineCheck<'_>>,
 ) -> Result<()> {
-    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let output = &expected.view.output;
     // The names may differ after a rename.
     let identify = |record: &DefinitionRecord| {
         let ids = Vec::from_iter(record.iter_definitions().map(ViewDefinition::get_id));
         (record.is_dropping, record.drop_target, record.is_withdrawn, record.changed_at, ids)
     };
-    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        let decode_row = |row| Some((row, decode_records::<DefinitionRecord>([row]).pop()?));
-        let (rows, records): (Vec<_>, Vec<_>) = snapshot.rows(0).filter_map(decode_row).unzip();
-        let Some(index) = records.iter().position(|it| identify(it) == identify(expected)) else {
+    let plan = |outlines: &[DefinitionRecord]| {
+        let Some(stored) = outlines.iter().find(|it| identify(it) == identify(expected)) else {
             let message = format!("another call is changing view {}", output.name);
             return Err(Error::new(ErrorKind::Conflict, message));
         };
-        check_records(&records)?;
-        let (row, mut replacement) = (rows[index], replacement.clone());
-        for view in replacement.iter_definitions_mut() {
-            view.output = records[index].view.output.clone();
-        }
-        transaction.write(&table, row.key, row.value, -row.diff);
-        transaction.write(&table, row.key, &encode_record(&replacement), 1);
-        Ok(())
+        check_outlines.map_or(Ok(()), |check| check(outlines))?;
+        let mut replacement = replacement.clone();
+        replacement.iter_definitions_mut().for_each(|it| it.output = stored.view.output.clone());
+        Ok((vec![replacement], ()))
     };
-    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
+    let range = get_key_range(check_outlines.is_none().then(|| get_tenant(&output.name)));
+    OutlineSnapshot::read(lease.client(), range).await?.update_records(lease, plan).await
 }
 
 pub(crate) async fn resolve_output(client: &Client, view: &ViewDefinition) -> Result<Collection> {

@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 use jovial_client::diagnosis::{CURRENT_UPPER_LAG, QUERY_TIMEOUT, is_upper_in_gap};
 use jovial_client::{
     Client, CollectionDescription, CollectionId, LeaseId, Member, OwnerKind, Result, Timestamp,
 };
 
 use crate::ViewDefinition;
-use crate::catalog::{list_records, select_live_ids};
+use crate::catalog::{select_live_ids, select_visible};
 use crate::definition::DefinitionRecord;
-use crate::replica::{Replica, Reports, ViewState, read_reports};
+use crate::outlines::{extend_upstream, read_definitions};
+use crate::replica::{Replica, Reports, ViewState, read_view_reports};
+
+/// A tenant chooses the names of its views' clusters, and so the number of tables to read.
+const MAX_CONCURRENT_REPORT_READS: usize = 16;
 
 /// See [`list_view_statuses`].
 #[derive(Clone, Debug)]
@@ -34,7 +38,21 @@ pub struct ViewStatus {
 
 /// Returns every view with its state, in order of name.
 pub async fn list_view_statuses(client: &Client) -> Result<Vec<ViewStatus>> {
-    let records = list_records(client).await?;
+    compute_visible_statuses(client, read_definitions(client, None).await?).await
+}
+
+/// Like [`list_view_statuses`] for the views of `tenant`, and those of the tenants that they depend on.
+/// The latter have empty plans. It reads no other tenant's definitions.
+pub async fn list_upstream_view_statuses(client: &Client, tenant: &str) -> Result<Vec<ViewStatus>> {
+    let records = read_definitions(client, Some(tenant)).await?;
+    compute_visible_statuses(client, extend_upstream(client, records, BTreeSet::new()).await?).await
+}
+
+async fn compute_visible_statuses(
+    client: &Client,
+    records: Vec<DefinitionRecord>,
+) -> Result<Vec<ViewStatus>> {
+    let records = select_visible(client, records).await?;
     Ok(Observation::collect(client, &records).await?.compute_statuses(&records))
 }
 
@@ -58,11 +76,13 @@ impl Observation {
             return Ok(Self::default());
         }
         let clusters = BTreeSet::from_iter(views.iter().map(|view| &view.cluster));
-        let reads = Vec::from_iter(clusters.into_iter().map(|it| read_reports(client, it)));
+        let outputs = BTreeSet::from_iter(views.iter().map(|view| view.output.id));
+        let reads = clusters.into_iter().map(|it| read_view_reports(client, it, &outputs));
+        let reads = futures::stream::iter(Vec::from_iter(reads));
         let ids = Vec::from_iter(views.iter().flat_map(|it| it.iter_collections()).map(|it| it.id));
         let mut membership = client.watch_membership(None);
         let (reports, membership, live_ids) = tokio::try_join!(
-            try_join_all(reads),
+            reads.buffer_unordered(MAX_CONCURRENT_REPORT_READS).try_collect::<Vec<_>>(),
             membership.next_membership(),
             select_live_ids(client, ids.into_iter())
         )?;

@@ -22,14 +22,15 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
-use crate::catalog::{ensure_table, read_records, replace_contents};
+use crate::catalog::{ensure_table, replace_contents};
 use crate::cluster::{ClusterSettings, DEFAULT_REPLICA_COUNT};
 use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
     get_clusters_table_spec, get_replicas_table_spec, get_views_table_spec, validate_cluster_name,
 };
 use crate::metrics::{GaugeShare, METRICS};
-use crate::mirror::follow_table;
+use crate::mirror::{follow_selected_records, follow_table};
+use crate::outlines::read_outlines;
 use crate::replica::{Reports, encode_failure_key, encode_worker_key};
 use crate::retry::{RETRY_DELAY, serve_under_leases};
 use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
@@ -95,8 +96,8 @@ impl Controller<'_> {
         let client = self.lease.client();
         let create = || ensure_table(client, get_views_table_spec());
         let table = retry_transient("create the table of views", create).await?;
-        follow_table(&self.lease, table.name(), |mut views: Vec<DefinitionRecord>| {
-            views.retain(|record| record.view.cluster == self.cluster);
+        let is_own = |record: &DefinitionRecord| record.view.cluster == self.cluster;
+        follow_selected_records(&self.lease, table.name(), is_own, |views| {
             self.views.send_replace(Some(views.into()));
         })
         .await
@@ -262,9 +263,7 @@ impl Controller<'_> {
         members.iter().for_each(|member| _ = keys.remove(&encode_worker_key(member.lease)[..]));
         if Reports::from_iter(decode_records(snapshot.rows(0))).has_failures() {
             // `self.views` may be older than the snapshot.
-            let table_name = get_views_table_spec().name;
-            for record in read_records::<DefinitionRecord>(self.lease.client(), &table_name).await?
-            {
+            for record in read_outlines(self.lease.client(), None).await? {
                 keys.remove(&encode_failure_key(&record.view)[..]);
             }
         }

@@ -8,6 +8,7 @@ mod dataflow_thread;
 mod difference;
 mod gaps;
 mod inputs;
+mod observer;
 mod output;
 mod peers;
 mod reporter;
@@ -25,6 +26,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use self::observer::ClusterObserver;
 use self::reporter::Reporter;
 use self::retraction_slots::RetractionSlots;
 use crate::definition::{DefinitionId, get_assignments_table_spec, validate_cluster_name};
@@ -113,6 +115,7 @@ struct ViewTasks {
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
     retraction_slots: RetractionSlots,
+    observer: ClusterObserver,
     reporter: Reporter,
 }
 
@@ -129,10 +132,17 @@ impl ViewTasks {
             let id = assignment.view.get_id();
             let task = previous.remove(&id).unwrap_or_else(|| {
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
-                let slots = self.retraction_slots.clone();
+                let (slots, observer) = (self.retraction_slots.clone(), self.observer.clone());
                 let (view, reporter) = (assignment.view, self.reporter.add_view(id));
-                let task =
-                    view::maintain_view(lease.clone(), workload, view, token, slots, reporter);
+                let task = view::maintain_view(
+                    lease.clone(),
+                    workload,
+                    view,
+                    token,
+                    slots,
+                    observer,
+                    reporter,
+                );
                 AbortOnDropHandle::new(tokio::spawn(task))
             });
             self.tasks.insert(id, task);

@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 
 use jovial_client::{CollectionDescription, Error, ErrorKind, Lease, LeaseId, OwnerKind, Result};
 
+use super::observer::{ClusterObserver, ClusterState};
 use crate::catalog::read_view_assignments;
-use crate::replica::{Reports, read_reports};
 use crate::succession::{DefinitionState, Definitions};
 use crate::{Assignment, ViewDefinition};
 
@@ -33,6 +33,7 @@ pub(super) enum Purpose {
 /// sees the new assignment; otherwise the third fails.
 pub(super) async fn may_open_writer(
     lease: &Lease,
+    observer: &ClusterObserver,
     view: &ViewDefinition,
     output: &CollectionDescription,
     purpose: Purpose,
@@ -60,9 +61,8 @@ pub(super) async fn may_open_writer(
         return Ok(true);
     }
 
-    let mut membership = client.watch_membership(Some(&view.cluster));
-    let (reports, membership) =
-        tokio::try_join!(read_reports(client, &view.cluster), membership.next_membership())?;
+    let state = observer.read_state(client, &view.cluster).await?;
+    let ClusterState { reports, membership } = &*state;
     let members = || membership.members.iter().filter(|it| !it.is_leaving);
     let is_lost = |peer: &Assignment| members().all(|it| it.lease != peer.worker);
     let has_lost_replica = peers.iter().any(|it| it.view.revision == view.revision && is_lost(it));
@@ -72,7 +72,6 @@ pub(super) async fn may_open_writer(
     if purpose == Purpose::RefuseReads && has_lost_replica && has_controller {
         return Ok(false);
     }
-    let reports = Reports::from_iter(reports);
     let owner = output.writer.filter(|_| !output.is_writer_shared).map(|(_, lease)| lease);
     let get_priority = |worker: LeaseId| (owner == Some(worker), Reverse(worker));
     let is_stalled = output.upper <= view.created_at;

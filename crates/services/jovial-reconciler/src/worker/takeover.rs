@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::computation::Computation;
 use super::difference::Difference;
+use super::observer::ClusterObserver;
 use super::output::{ViewOutput, has_contents, matches_contents};
 use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
@@ -34,6 +35,7 @@ pub(super) struct Takeover<'a> {
     /// The description of `source` from which the replica chose its snapshot.
     pub initial: &'a CollectionDescription,
     pub retraction_slots: &'a RetractionSlots,
+    pub observer: &'a ClusterObserver,
     pub reporter: &'a ReplicaReporter,
 }
 
@@ -199,7 +201,7 @@ impl Takeover<'_> {
         output: &CollectionDescription,
         purpose: Purpose,
     ) -> Result<bool> {
-        let check = || may_open_writer(self.lease, self.view, output, purpose);
+        let check = || may_open_writer(self.lease, self.observer, self.view, output, purpose);
         retry_transient("list the view's replicas", check).await
     }
 

@@ -28,6 +28,7 @@ use super::computation::Computation;
 use super::dataflow_thread::{DataflowThread, is_panic};
 use super::gaps::GapBacklog;
 use super::inputs::{MAX_BATCH_INTERVAL, PROGRESS_INTERVAL, ViewInputs};
+use super::observer::ClusterObserver;
 use super::output::{ViewOutput, has_contents};
 use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
@@ -63,6 +64,7 @@ struct ViewTask {
     /// Taken by the first run.
     resumption_token: Option<TaskTrackerToken>,
     retraction_slots: RetractionSlots,
+    observer: ClusterObserver,
     reporter: ReplicaReporter,
     /// When the dataflow last panicked, until the view is computed beyond that time.
     panicked_at: Option<Timestamp>,
@@ -75,6 +77,7 @@ pub(super) async fn maintain_view(
     view: ViewDefinition,
     resumption_token: TaskTrackerToken,
     retraction_slots: RetractionSlots,
+    observer: ClusterObserver,
     reporter: ReplicaReporter,
 ) {
     let span = tracing::info_span!("view", name = view.output.name);
@@ -89,6 +92,7 @@ pub(super) async fn maintain_view(
         resumptions: resumption_token.task_tracker().clone(),
         resumption_token: Some(resumption_token),
         retraction_slots,
+        observer,
         reporter,
         panicked_at: None,
     };
@@ -185,7 +189,9 @@ impl ViewTask {
         let client = self.lease.client();
         let source = resolve_output(client, view).await?;
         let description = client.describe_collection(&source).await?;
-        if !may_open_writer(&self.lease, view, &description, Purpose::RefuseReads).await? {
+        if !may_open_writer(&self.lease, &self.observer, view, &description, Purpose::RefuseReads)
+            .await?
+        {
             tracing::info!("leaving the view to another replica");
             return Ok(());
         }
@@ -223,7 +229,8 @@ impl ViewTask {
             // The wait for a replacement's inputs has no bound.
             resumption_token = None;
             // This fails if the definition has ended or failed.
-            may_open_writer(&self.lease, view, &description, Purpose::Continue).await?;
+            may_open_writer(&self.lease, &self.observer, view, &description, Purpose::Continue)
+                .await?;
             // The difference from the other definition starts at the snapshot's timestamp.
             let sinces = [(source.clone(), initial_upper.previous())];
             output_hold = Some(self.lease.acquire_holds(&sinces, HoldMode::Skippable).await?);
@@ -267,6 +274,7 @@ impl ViewTask {
             source: &source,
             initial: &description,
             retraction_slots: &self.retraction_slots,
+            observer: &self.observer,
             reporter: &self.reporter,
         };
         let mut output = takeover.open_output(&mut computation).await?;

@@ -92,9 +92,13 @@ impl Session {
     ) -> Result<api::ListViewsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
-        let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        let slots = if tenant.is_some() { &self.view_slots } else { &self.listing_slots };
+        let _slot = slots.wait_for_slot(caller, self.client.timeout()).await?;
         self.connection_backlog.check_capacity(caller)?;
-        let mut views = jovial_reconciler::list_view_statuses(&self.client).await?;
+        let mut views = match tenant {
+            Some(it) => jovial_reconciler::list_upstream_view_statuses(&self.client, it).await?,
+            None => jovial_reconciler::list_view_statuses(&self.client).await?,
+        };
         hide_foreign_causes(caller, &mut views);
         views.retain(|view| {
             let name = split_collection_name(&view.definition.output.name);
