@@ -19,6 +19,7 @@ mod recovery_tests;
 mod renames;
 mod reports;
 mod restores;
+mod savepoint_table;
 mod savepoints;
 mod state;
 mod tenants;

@@ -8,111 +8,20 @@
 //!
 //! They age by the leaders' monotonic clocks, so a step of a wall clock or an outage expires none.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CollectionEntry, EventKind, MAX_CATALOG_BATCH, MAX_LISTED_ENTRIES, MAX_SAVEPOINT_TTL,
-    SavepointEntry, split_collection_name, validate_name,
+    CollectionEntry, EventKind, MAX_SAVEPOINT_TTL, SavepointEntry, split_collection_name,
+    validate_name,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, Result, Timestamp};
-use serde::{Deserialize, Serialize};
 
 use super::CatalogState;
 use super::state::Change;
-use crate::partition::ScopedSinces;
 
-const MAX_SAVEPOINTS: usize = 16_384;
-/// The most collections of all savepoints together.
-const MAX_SAVEPOINT_COLLECTIONS: usize = 1 << 20;
-/// The savepoints whose names start with one `TENANT/` get one part in this many of both limits.
-const TENANT_SHARE_DIVISOR: usize = 16;
 const MAX_SCOPE_COUNT: usize = 8;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Savepoints(BTreeMap<String, SavepointEntry>);
-
-impl Savepoints {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Iterates in order of name over those above `after` whose names start with `prefix`.
-    fn iter_after<'a>(
-        &'a self,
-        prefix: &'a str,
-        after: &str,
-    ) -> impl Iterator<Item = &'a SavepointEntry> + use<'a> {
-        let start = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
-        let savepoints = self.0.range::<str, _>((start, Bound::Unbounded));
-        savepoints.map(|(_, it)| it).take_while(move |it| it.name.starts_with(prefix))
-    }
-
-    fn check_name_is_free(&self, name: &str) -> Result<()> {
-        if self.0.contains_key(name) {
-            let message = format!("savepoint exists: name={name:?}");
-            return Err(Error::new(ErrorKind::AlreadyExists, message));
-        }
-        Ok(())
-    }
-
-    fn compute_scoped_sinces(&self) -> ScopedSinces {
-        let mut sinces = BTreeMap::<_, Timestamp>::new();
-        for SavepointEntry { scopes, since, .. } in self.0.values() {
-            for scope in scopes {
-                let lowest = sinces.entry(scope.as_str().into()).or_insert(*since);
-                *lowest = (*lowest).min(*since);
-            }
-        }
-        ScopedSinces(sinces)
-    }
-
-    fn check_capacity(&self, name: &str, added_count: usize) -> Result<()> {
-        let tenant_prefix = name.find('/').map(|index| (&name[..=index], TENANT_SHARE_DIVISOR));
-        for (prefix, divisor) in tenant_prefix.into_iter().chain([("", 1)]) {
-            let sizes = Vec::from_iter(self.iter_after(prefix, "").map(|it| it.collections.len()));
-            let counts = (sizes.len() + 1, sizes.iter().sum::<usize>() + added_count);
-            let limits = (MAX_SAVEPOINTS / divisor, MAX_SAVEPOINT_COLLECTIONS / divisor);
-            if counts.0 > limits.0 || counts.1 > limits.1 {
-                return Err(Error::invalid(format!(
-                    "too many savepoints: prefix={prefix:?}, savepoint_count={}, limit={}, \
-                     collection_count={}, limit={}",
-                    counts.0, limits.0, counts.1, limits.1
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Ends a page at `limit` savepoints, or once it has a batch of collections.
-    pub fn list_page(&self, prefix: &str, after: &str, limit: u32) -> Vec<SavepointEntry> {
-        let mut collection_count = 0;
-        let fits = |savepoint: &&SavepointEntry| {
-            let is_below_limit = collection_count < MAX_CATALOG_BATCH;
-            collection_count += savepoint.collections.len();
-            is_below_limit
-        };
-        let limit = (limit as usize).clamp(1, MAX_LISTED_ENTRIES);
-        self.iter_after(prefix, after).take(limit).take_while(fits).cloned().collect()
-    }
-
-    /// Removes `ids` from every savepoint. Drops those that become empty, and those whose names
-    /// start with `prefix`. Keeps the scoped ones, since a backup has yet to save what they hold.
-    pub fn remove_collections(&mut self, prefix: &str, ids: &BTreeSet<CollectionId>) {
-        self.0.retain(|name, SavepointEntry { collections, history_versions, scopes, .. }| {
-            let pairs = collections.iter().copied().zip(history_versions.iter().copied());
-            (*collections, *history_versions) = pairs.filter(|(id, _)| !ids.contains(id)).unzip();
-            !scopes.is_empty() || (!collections.is_empty() && !name.starts_with(prefix))
-        });
-    }
-
-    /// They go on holding, since their owners may still need that history.
-    pub fn mark_outdated(&mut self) {
-        self.0.values_mut().for_each(|savepoint| savepoint.is_outdated = true);
-    }
-}
 
 pub(super) fn validate_savepoint(name: &str, ttl: Option<Duration>) -> Result<()> {
     match name.contains('/') {
@@ -149,7 +58,7 @@ fn create_missing_error(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, message)
 }
 
-fn build_empty_savepoint(name: &str, since: Timestamp, ttl: Duration) -> SavepointEntry {
+pub(super) fn build_empty_savepoint(name: &str, since: Timestamp, ttl: Duration) -> SavepointEntry {
     SavepointEntry {
         name: name.to_owned(),
         collections: Vec::new(),
@@ -171,7 +80,7 @@ impl CatalogState {
         since: Timestamp,
         ttl: Duration,
     ) -> Result<Change> {
-        self.savepoints.check_name_is_free(name)?;
+        self.check_savepoint_name_is_free(name)?;
         if collections.is_empty()
             || !collections.is_sorted_by(|left, right| left < right)
             || collections.len() != history_versions.len()
@@ -198,16 +107,24 @@ impl CatalogState {
         since: Timestamp,
         ttl: Duration,
     ) -> Result<Change> {
-        self.savepoints.check_name_is_free(name)?;
+        self.check_savepoint_name_is_free(name)?;
         let scopes = scopes.to_vec();
         self.insert_savepoint(SavepointEntry { scopes, ..build_empty_savepoint(name, since, ttl) })
+    }
+
+    fn check_savepoint_name_is_free(&self, name: &str) -> Result<()> {
+        if self.savepoints.contains(name) {
+            let message = format!("savepoint exists: name={name:?}");
+            return Err(Error::new(ErrorKind::AlreadyExists, message));
+        }
+        Ok(())
     }
 
     fn insert_savepoint(&mut self, savepoint: SavepointEntry) -> Result<Change> {
         let SavepointEntry { name, collections, since, ttl, .. } = savepoint.clone();
         self.savepoints.check_capacity(&name, collections.len())?;
         let message = format!("created savepoint {name:?}: since={since}, ttl={ttl:?}");
-        self.savepoints.0.insert(name, savepoint);
+        self.savepoints.insert(savepoint);
         Ok(self.plan_savepoint_sinces(&collections, vec![message]))
     }
 
@@ -233,8 +150,7 @@ impl CatalogState {
         since: Timestamp,
         ttl: Option<Duration>,
     ) -> Result<Change> {
-        let savepoint =
-            self.savepoints.0.get_mut(name).ok_or_else(|| create_missing_error(name))?;
+        let mut savepoint = self.savepoints.get(name).ok_or_else(|| create_missing_error(name))?;
         if savepoint.collections != collections {
             let message = format!("the savepoint now has other collections: name={name:?}");
             return Err(Error::new(ErrorKind::Conflict, message));
@@ -249,47 +165,33 @@ impl CatalogState {
         (savepoint.since, savepoint.remaining_ttl) = (since, savepoint.ttl);
         // The owner of a scoped one must learn that collections may be missing, so it creates it again.
         savepoint.is_outdated &= !savepoint.scopes.is_empty();
+        self.savepoints.insert(savepoint);
         Ok(self.plan_savepoint_sinces(collections, Vec::new()))
     }
 
     pub(super) fn drop_savepoint(&mut self, name: &str) -> Result<Change> {
-        let savepoint = self.savepoints.0.remove(name).ok_or_else(|| create_missing_error(name))?;
+        let savepoint = self.savepoints.remove(name).ok_or_else(|| create_missing_error(name))?;
         let message = format!("dropped savepoint {name:?}");
         Ok(self.plan_savepoint_sinces(&savepoint.collections, vec![message]))
     }
 
     pub(super) fn age_savepoints(&mut self, elapsed: Duration) -> Change {
         let (mut collections, mut messages) = (Vec::new(), Vec::new());
-        self.savepoints.0.retain(|name, savepoint| {
-            savepoint.remaining_ttl = savepoint.remaining_ttl.saturating_sub(elapsed);
-            if savepoint.remaining_ttl.is_zero() {
-                collections.append(&mut savepoint.collections);
-                messages.push(format!("savepoint {name:?} expired: ttl={:?}", savepoint.ttl));
-            }
-            !savepoint.remaining_ttl.is_zero()
-        });
+        for SavepointEntry { name, collections: held, ttl, .. } in
+            self.savepoints.remove_expired(elapsed)
+        {
+            collections.extend(held);
+            messages.push(format!("savepoint {name:?} expired: ttl={ttl:?}"));
+        }
         self.plan_savepoint_sinces(&collections, messages)
     }
 
     /// Brings the `savepoint_since` of `collections`, and the scoped sinces, in line with the savepoints.
     fn plan_savepoint_sinces(&self, collections: &[CollectionId], messages: Vec<String>) -> Change {
-        let mut sinces = BTreeMap::from_iter(collections.iter().map(|id| (*id, None::<Timestamp>)));
-        for SavepointEntry { collections, since, .. } in self.savepoints.0.values() {
-            let lower = |lowest: &mut Option<Timestamp>| {
-                *lowest = Some(lowest.map_or(*since, |lowest| lowest.min(*since)));
-            };
-            // Iterates over the shorter list, and searches the longer one.
-            if collections.len() < sinces.len() {
-                collections.iter().for_each(|id| sinces.get_mut(id).map_or((), lower));
-            } else {
-                let shared =
-                    sinces.iter_mut().filter(|(id, _)| collections.binary_search(id).is_ok());
-                shared.for_each(|(_, lowest)| lower(lowest));
-            }
-        }
-        let mut change = Change::default();
-        change.delta.collections.extend(sinces.into_iter().filter_map(|(id, savepoint_since)| {
+        let (mut change, ids) = (Change::default(), BTreeSet::from_iter(collections));
+        change.delta.collections.extend(ids.into_iter().filter_map(|&id| {
             let entry = self.view.get_collection(id)?;
+            let savepoint_since = self.savepoints.find_lowest_since(id);
             (entry.savepoint_since != savepoint_since)
                 .then(|| CollectionEntry { savepoint_since, ..entry.clone() })
         }));
@@ -299,42 +201,5 @@ impl CatalogState {
         }
         change.events.extend(messages.into_iter().map(|message| (EventKind::Savepoint, message)));
         change
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_savepoints(names: impl Iterator<Item = String>, collection_count: u32) -> Savepoints {
-        let build_entry = |name: String| SavepointEntry {
-            collections: (0..collection_count).map(CollectionId).collect(),
-            ..build_empty_savepoint(&name, Timestamp::MIN, Duration::MAX)
-        };
-        Savepoints(names.map(|name| (name.clone(), build_entry(name))).collect())
-    }
-
-    #[test]
-    fn limit_the_savepoints_of_each_tenant_and_of_the_cluster() {
-        let tenant = build_savepoints((0..1024).map(|index| format!("a/{index}")), 1);
-        assert!(tenant.check_capacity("a/next", 1).is_err());
-        assert!(tenant.check_capacity("ab/next", 65_536).is_ok());
-        assert!(tenant.check_capacity("ab/next", 65_537).is_err());
-        let cluster = build_savepoints((0..MAX_SAVEPOINTS).map(|index| index.to_string()), 1);
-        assert!(cluster.check_capacity("a/next", 1).is_err());
-    }
-
-    #[test]
-    fn end_a_page_at_a_batch_of_collections() {
-        let names = ["a/1", "b/1", "b/2", "b/3", "c/1"].map(String::from);
-        let savepoints = build_savepoints(names.into_iter(), 10_000);
-        let list_names = |after| {
-            Vec::from_iter(
-                savepoints.list_page("b/", after, u32::MAX).into_iter().map(|it| it.name),
-            )
-        };
-        assert_eq!(list_names(""), ["b/1", "b/2"]);
-        assert_eq!(list_names("b/2"), ["b/3"]);
-        assert!(list_names("b/3").is_empty());
     }
 }

@@ -18,7 +18,7 @@ use super::collections::Creation;
 use super::recovery::Reconciliation;
 use super::renames::AppliedRenames;
 use super::restores::Restores;
-use super::savepoints::Savepoints;
+use super::savepoint_table::Savepoints;
 use super::tombstones::Tombstones;
 use super::usage::{TrafficReports, TrafficTotals};
 use super::v3::AheadIntervals;
