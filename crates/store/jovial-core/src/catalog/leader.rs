@@ -23,7 +23,7 @@ use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
 };
-use crate::gateway::CollectionMemory;
+use crate::gateway::{CollectionMemory, MemoryGrowth};
 use crate::{Caller, Monotonic, Now};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,6 +61,7 @@ struct Proposer {
     dropped: BTreeSet<CollectionId>,
     /// The collections that it renames.
     renamed: Vec<CollectionId>,
+    growth: MemoryGrowth,
 }
 
 #[derive(Debug)]
@@ -115,11 +116,19 @@ impl CatalogLeader {
         }
     }
 
-    /// Refuses new collections that would take more memory than a node has for them.
-    fn check_memory(&mut self, view: &CatalogView, mutation: &CatalogMutation) -> Result<()> {
-        let names = list_new_names(view, mutation);
-        let proposed_weight: usize = self.proposed.iter().flatten().map(|it| it.weight - 1).sum();
-        self.memory.check_names(view, names, proposed_weight * COLLECTIONS_PER_WEIGHT)
+    /// Refuses collections and names that would take more memory than a node has for them.
+    fn check_memory(&self, view: &CatalogView, mutation: &CatalogMutation) -> Result<MemoryGrowth> {
+        let mut growth = MemoryGrowth::default();
+        list_new_names(view, mutation).for_each(|name| growth.add_name(name, None));
+        if let CatalogMutation::RenameCollection { collection, name } = mutation
+            && let Some(entry) = view.get_collection(*collection)
+        {
+            growth.add_name(name, Some(&entry.name));
+        }
+        let proposed = self.proposed.iter().flatten().map(|proposer| &proposer.growth);
+        // A backup may come from a cluster in which its tenants had larger shares.
+        let has_shares = !matches!(mutation, CatalogMutation::Restore { .. });
+        self.memory.check_growth(view, &growth, proposed, has_shares).map(|()| growth)
     }
 
     /// Answers everything that is pending, after the loss of leadership.
@@ -175,9 +184,10 @@ impl CatalogLeader {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
             CatalogRequest::Mutate { token, mutation, name_versions } => {
-                if let Err(error) = self.check_memory(&state.view, &mutation) {
-                    return context.reply(caller, Err(error));
-                }
+                let growth = match self.check_memory(&state.view, &mutation) {
+                    Ok(growth) => growth,
+                    Err(error) => return context.reply(caller, Err(error)),
+                };
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 // The time that has passed so far must not count against a new time to live.
                 if let CatalogMutation::CreateSavepoint { .. }
@@ -196,8 +206,14 @@ impl CatalogLeader {
                     | CatalogMutation::SwapCollections(_) => mutation.get_collection_ids().to_vec(),
                     _ => Vec::new(),
                 };
-                let proposer =
-                    Proposer { caller, principal: principal.clone(), weight, dropped, renamed };
+                let proposer = Proposer {
+                    caller,
+                    principal: principal.clone(),
+                    weight,
+                    dropped,
+                    renamed,
+                    growth,
+                };
                 self.propose(
                     context,
                     Some(proposer),

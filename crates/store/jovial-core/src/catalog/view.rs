@@ -57,6 +57,8 @@ struct TenantSize {
     entry_count: usize,
     /// The entries that are neither dropped nor hidden.
     name_count: usize,
+    /// Of all entries.
+    name_bytes: usize,
 }
 
 /// The catalog at one version. Version 0 is the empty view of a node that has not heard from it.
@@ -82,6 +84,8 @@ pub struct CatalogView {
     dropped_ids: BTreeSet<(Arc<str>, CollectionId)>,
     /// Only the tenants that have an entry.
     tenant_sizes: BTreeMap<TenantId, TenantSize>,
+    /// Of all `collections`.
+    name_bytes: usize,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
     moving_collections: BTreeSet<CollectionId>,
@@ -218,6 +222,16 @@ impl CatalogView {
     /// Returns the number of collections of `tenant` that are neither dropped nor hidden.
     pub(super) fn count_tenant_names(&self, tenant: TenantId) -> usize {
         self.tenant_sizes.get(&tenant).map_or(0, |size| size.name_count)
+    }
+
+    /// Returns the number of entries, and the bytes of their names.
+    pub(crate) fn get_size(&self) -> (usize, usize) {
+        (self.collections.len(), self.name_bytes)
+    }
+
+    /// Like [`Self::get_size`] for the entries of `tenant`.
+    pub(crate) fn get_tenant_size(&self, tenant: TenantId) -> (usize, usize) {
+        self.tenant_sizes.get(&tenant).map_or((0, 0), |size| (size.entry_count, size.name_bytes))
     }
 
     /// Returns the highest id that has an entry, or 0.
@@ -396,6 +410,8 @@ impl CatalogView {
         self.collection_tenants.insert(entry.id, entry.tenant);
         let size = self.tenant_sizes.entry(entry.tenant).or_default();
         size.entry_count += 1;
+        size.name_bytes += entry.name.len();
+        self.name_bytes += entry.name.len();
         size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
         self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
         self.kept_copies.extend(entry.former_owner.map(|_| entry.id));
@@ -426,6 +442,8 @@ impl CatalogView {
         }
         let size = self.tenant_sizes.get_mut(&entry.tenant).expect("the entry was counted");
         size.entry_count -= 1;
+        size.name_bytes -= entry.name.len();
+        self.name_bytes -= entry.name.len();
         size.name_count -= usize::from(!entry.is_dropped && !entry.is_hidden);
         if size.entry_count == 0 {
             self.tenant_sizes.remove(&entry.tenant);
