@@ -65,9 +65,6 @@ def test_limit_tables_for_each_transaction_of_stream(cluster, is_control):
     require_condition(commit_count == 2, f"failed: {stream.body}")
 
 
-@pytest.mark.known_issue(
-    "replaced metadata counts toward the limit until a periodic measurement", strict=False
-)
 def test_count_no_replaced_metadata(cluster, is_control):
     tables = start_store_with_tables(cluster, MAX_METADATA_COUNT - 8)
     for table in tables[1:]:
@@ -80,10 +77,6 @@ def test_count_no_replaced_metadata(cluster, is_control):
         version = change.body["metadata_version"]
 
 
-@pytest.mark.known_issue(
-    "a measurement forgets the metadata and the holds that are admitted and not applied: a race",
-    strict=False,
-)
 def test_limit_concurrent_metadata(cluster, is_control):
     tables = start_store_with_tables(cluster, 2 * MAX_METADATA_COUNT)
     with ThreadPoolExecutor(1 if is_control else 64) as executor:

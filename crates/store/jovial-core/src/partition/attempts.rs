@@ -210,9 +210,13 @@ impl AttemptTable {
 impl Partition {
     /// Returns whether `id` has a vote or a result, possibly forgotten, so that a resend writes nothing.
     pub fn has_result(&self, id: TransactionId) -> bool {
-        let attempts = self.attempts.leases.get(&id.lease);
-        attempts.is_some_and(|it| id.sequence < it.watermark || it.search(id.sequence).is_ok())
-            || self.undecided().contains_key(&id)
+        self.has_outcome(id.lease, id.sequence) || self.undecided().contains_key(&id)
+    }
+
+    /// Returns whether the attempt `sequence` of `lease` has a result, possibly forgotten.
+    pub fn has_outcome(&self, lease: LeaseId, sequence: u64) -> bool {
+        let attempts = self.attempts.leases.get(&lease);
+        attempts.is_some_and(|it| sequence < it.watermark || it.search(sequence).is_ok())
     }
 
     /// Applies the `CancelAttempt` `id`. For a transaction, a cancellation is a vote against it.

@@ -9,6 +9,7 @@ mod moves;
 mod proposals;
 mod rounds;
 mod state_limits;
+mod usage;
 
 use std::time::Duration;
 
@@ -181,7 +182,7 @@ impl Leader {
         if self.proposals.rounds.is_stalled() {
             return;
         }
-        self.state_limits.invalidate();
+        self.state_limits.invalidate(partition);
         self.export_backlogs.forget_ended_moves(partition);
         let find_expiry = |lease| Some((lease, link.get_release_expiry(lease)?));
         let (leases, expiries): (Vec<_>, Vec<_>) =

@@ -1,7 +1,6 @@
 //! Bounds the state that requests leave in a partition's memory.
 //!
-//! The leader refuses a request before it is logged, so the limits may change between releases. It
-//! counts what it admits, and measures again only when a count reaches its limit.
+//! The leader refuses a request before it is logged, so the limits may change between releases.
 
 use std::time::Duration;
 
@@ -10,83 +9,15 @@ use jovial_types::limits::{
     MAX_LEASE_OUTCOMES, MAX_LEASE_STAGES, MAX_PARTITION_HOLDS, MAX_PARTITION_METADATA_BYTES,
     MAX_TENANT_HOLDS, MAX_TENANT_METADATA_BYTES,
 };
-use jovial_types::{CollectionId, Error, ErrorKind, Result, TenantId};
+use jovial_types::{CollectionId, Error, ErrorKind, Result};
 use rustc_hash::FxHashMap;
 
+use super::usage::{Limit, Usage};
 use crate::catalog::CatalogView;
 use crate::partition::Partition;
 use crate::storage::StageId;
 
-/// A tenant that uses less than this part of its own limit is not refused for what others use.
-const GUARANTEED_SHARE_DIVISOR: usize = 64;
 const STAGE_RETRY_AFTER: Duration = Duration::from_millis(500);
-
-/// The use of one resource, which is at least the true one.
-#[derive(Debug, Default)]
-struct Usage {
-    by_tenant: FxHashMap<Option<TenantId>, usize>,
-    total: usize,
-    has_measurement: bool,
-    /// Whether the measurement is too recent to repeat.
-    is_recent: bool,
-}
-
-struct Limit {
-    name: &'static str,
-    per_tenant: usize,
-    per_partition: usize,
-}
-
-impl Usage {
-    fn add(&mut self, catalog: &CatalogView, amounts: impl Iterator<Item = (CollectionId, usize)>) {
-        for (collection, amount) in amounts {
-            *self.by_tenant.entry(catalog.get_collection_tenant(collection)).or_default() += amount;
-            self.total += amount;
-        }
-    }
-
-    fn check(&self, requested: &Self, limit: &Limit) -> Result<()> {
-        let total = self.total + requested.total;
-        for (tenant, amount) in &requested.by_tenant {
-            let used = self.by_tenant.get(tenant).unwrap_or(&0) + amount;
-            let (scope, used, bound) = if used > limit.per_tenant {
-                ("the tenant", used, limit.per_tenant)
-            } else if total > limit.per_partition
-                && used > limit.per_tenant / GUARANTEED_SHARE_DIVISOR
-            {
-                ("all tenants", total, limit.per_partition)
-            } else {
-                continue;
-            };
-            let name = limit.name;
-            return Err(Error::invalid(format!(
-                "the limit of {scope} in one partition is reached: {name}={used}, limit={bound}"
-            )));
-        }
-        Ok(())
-    }
-
-    fn admit<Measured: Iterator<Item = (CollectionId, usize)>>(
-        &mut self,
-        catalog: &CatalogView,
-        limit: &Limit,
-        amounts: impl Iterator<Item = (CollectionId, usize)>,
-        measure: impl FnOnce() -> Measured,
-    ) -> Result<()> {
-        let mut requested = Self::default();
-        requested.add(catalog, amounts);
-        if !self.has_measurement || !self.is_recent && self.check(&requested, limit).is_err() {
-            *self = Self { has_measurement: true, is_recent: true, ..Self::default() };
-            self.add(catalog, measure());
-        }
-        self.check(&requested, limit)?;
-        self.total += requested.total;
-        for (tenant, amount) in requested.by_tenant {
-            *self.by_tenant.entry(tenant).or_default() += amount;
-        }
-        Ok(())
-    }
-}
 
 /// Counts for each tenant, because a session has one lease for all of them.
 fn admit_stage(
@@ -135,8 +66,9 @@ pub struct StateLimits {
 
 impl StateLimits {
     /// Allows one more measurement of each resource.
-    pub fn invalidate(&mut self) {
-        (self.holds.is_recent, self.metadata.is_recent) = (false, false);
+    pub fn invalidate(&mut self, partition: &Partition) {
+        self.holds.invalidate(partition);
+        self.metadata.invalidate(partition);
     }
 
     pub fn check_attempt(partition: &Partition, attempt: &Attempt) -> Result<()> {
@@ -169,11 +101,16 @@ impl StateLimits {
                         .for_each(|id| *counts.entry(id).or_default() += 1);
                     counts.into_iter()
                 };
-                self.holds.admit(catalog, &limit, sinces.iter().map(|(id, _)| (*id, 1)), measure)
+                let amounts = sinces.iter().map(|(id, _)| (*id, 1));
+                self.holds.admit((partition, catalog), &limit, attempt, amounts, measure)
             }
             // A backup has no placement, so its metadata may come from several partitions.
             Mutation::RestoreMetadata { collection, metadata, .. } => {
-                self.metadata.add(catalog, [(*collection, metadata.len())].into_iter());
+                self.metadata.add_unchecked(
+                    catalog,
+                    attempt,
+                    [(*collection, metadata.len())].into_iter(),
+                );
                 Ok(())
             }
             Mutation::SetMetadata { collection, metadata, .. } => {
@@ -187,8 +124,8 @@ impl StateLimits {
                 };
                 let measure =
                     || partition.collections().iter().map(|(id, it)| (*id, it.metadata.len()));
-                let amounts = (growth > 0).then_some((*collection, growth)).into_iter();
-                self.metadata.admit(catalog, &limit, amounts, measure)
+                let amounts = [(*collection, growth)].into_iter();
+                self.metadata.admit((partition, catalog), &limit, attempt, amounts, measure)
             }
             Mutation::Stage { collection, stage, .. }
             | Mutation::StageUpdates { collection, stage, .. } => {
