@@ -176,7 +176,10 @@ impl Subscriber<'_> {
         let (handled_partitions, handled_frame) = (partitions.clone(), has_frame.clone());
         let subscription = link.subscribe(request, move |reply, frame_bytes| {
             count_frame(&counters, frame_bytes);
-            handled_frame.store(true, Ordering::Relaxed);
+            // An accepted subscription ends the refusal of an earlier one.
+            if !handled_frame.swap(true, Ordering::Relaxed) && reply.is_ok() {
+                *shared.error.lock() = None;
+            }
             handle_reply(&shared, &handled_partitions, reply);
         })?;
         let replaced =
