@@ -3,9 +3,10 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
+import grpc
+from jovial.v1 import control_pb2
 
-from cluster import WAIT_TIMEOUT_SECS, poll_until, require_condition
+from cluster import SESSION_INDEX, WAIT_TIMEOUT_SECS, poll_until, require_condition
 
 
 def create_views(cluster, view_count, **definition):
@@ -19,6 +20,14 @@ def create_views(cluster, view_count, **definition):
         list(executor.map(create_view, range(view_count)))
 
 
+def start_control_call(channel, call_name, **fields):
+    """Returns the future of a call of the control API, on the connection of `channel`."""
+    request, response = (getattr(control_pb2, call_name + it) for it in ("Request", "Response"))
+    path = f"/jovial.v1.Control/{call_name}"
+    method = channel.unary_unary(path, request.SerializeToString, response.FromString)
+    return method.future(request(**fields), timeout=WAIT_TIMEOUT_SECS)
+
+
 def start_store_with_view(cluster):
     cluster.start_store()
     cluster.start_session()
@@ -27,10 +36,6 @@ def start_store_with_view(cluster):
     cluster.call_step("create-view", **view)
 
 
-@pytest.mark.known_issue(
-    "each failed view reads every assignment at each retry; the peak depends on their overlap",
-    strict=False,
-)
 def test_keep_worker_alive_beside_failed_views_of_other_tenant(cluster, is_control):
     """With thousands of small failed views, the same reads stall the healthy views."""
     start_store_with_view(cluster)
@@ -44,10 +49,6 @@ def test_keep_worker_alive_beside_failed_views_of_other_tenant(cluster, is_contr
         require_condition(False, f"the worker has exited: {log[-2000:]}")
 
 
-@pytest.mark.known_issue(
-    "`ListViews` reads every tenant's plans outside the budget; the peak depends on the overlap",
-    strict=False,
-)
 def test_list_views_without_loading_plans_of_other_tenants(cluster, is_control):
     plan_mib, caller_count = 8, 8
     start_store_with_view(cluster)
@@ -64,9 +65,60 @@ def test_list_views_without_loading_plans_of_other_tenants(cluster, is_control):
     assert cluster.get_peak_memory_mib("session12") - initial_mib < 4 * plan_mib
 
 
-@pytest.mark.known_issue(
-    "calls on a savepoint have no budget; the peak depends on their overlap", strict=False
-)
+def test_limit_view_definitions_of_each_tenant(cluster):
+    start_store_with_view(cluster)
+    create_views(cluster, 120, plan="p" * 131_000)
+
+    def create_view(name):
+        fields = {"cluster": "c1", "inputs": ["busy/orders"], "plan": "p" * 131_000}
+        return cluster.call_session("create-view", name=name, **fields)
+
+    with ThreadPoolExecutor(8) as executor:
+        creations = list(executor.map(create_view, [f"busy/more-{index}" for index in range(24)]))
+    assert any(it.error == "invalid" and "definition_bytes" in repr(it) for it in creations)
+    assert len(cluster.call_step("list-views", tenant="busy")["views"]) * 131_000 <= 16 << 20
+    create_view("shop/large").require_success()
+
+
+def test_count_closed_leases_toward_share_of_tenant(cluster):
+    """The authority keeps each for 20 s, in the share of the sessions' common credential."""
+    cluster.enable_tls("busy", "shop")
+    cluster.start_store()
+    cluster.start_session()
+    directory = cluster.tls_directory / "busy"
+    files = [(directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+    address, credentials = cluster.get_address(SESSION_INDEX), grpc.ssl_channel_credentials(*files)
+    with grpc.secure_channel(address, credentials) as channel:
+        errors = []
+        for _ in range(20):
+            opens = [start_control_call(channel, "OpenLease", name="job") for _ in range(500)]
+            errors += [call.details() for call in opens if call.exception()]
+            leases = [call.result().lease for call in opens if not call.exception()]
+            for call in [start_control_call(channel, "CloseLease", lease=it) for it in leases]:
+                call.exception()
+            if any("max_unreleased_leases" in error for error in errors):
+                break
+        else:
+            raise AssertionError(f"no lease was refused for the tenant's share: {errors[:1]}")
+    assert cluster.call_session("open-lease", credential="shop", name="loader").is_ok
+
+
+def test_renew_lease_beside_waiting_calls_of_same_connection(cluster):
+    cluster.start_store()
+    cluster.start_session()
+    holder, *candidates = (cluster.open_lease() for _ in range(4))
+    child = cluster.call_step("campaign", lease=holder, role="service/job")["lease"]
+    cluster.repeat_in_background(lambda: cluster.call_session("renew-lease", lease=child), 1)
+    with grpc.insecure_channel(cluster.get_address(SESSION_INDEX)) as channel:
+        # A lease may have 1,024 campaigns.
+        campaigns = [
+            start_control_call(channel, "Campaign", lease=lease, role="service/job")
+            for lease in candidates * 800
+        ]
+        assert not start_control_call(channel, "RenewLease", lease=candidates[0]).exception()
+        assert sum(not call.done() for call in campaigns) > 2048
+
+
 def test_bound_session_memory_for_savepoint_calls(cluster, is_control):
     """1 GiB suffices for a session, and one tenant gets a quarter of each budget."""
     caller_count, max_growth_mib = 300, 256
@@ -90,7 +142,6 @@ def test_bound_session_memory_for_savepoint_calls(cluster, is_control):
     assert cluster.get_peak_memory_mib("session12") - initial_mib < max_growth_mib
 
 
-@pytest.mark.known_issue("the nodes' memory for collections has no share for each tenant")
 def test_create_table_beside_tenant_with_most_tables(cluster, is_control):
     cluster.start_store("--memory-limit", "64MiB")
     cluster.run_step("collection", "create", "shop/orders")
@@ -108,9 +159,6 @@ def test_create_table_beside_tenant_with_most_tables(cluster, is_control):
     assert creation.require_success(unless="memory").is_ok
 
 
-@pytest.mark.known_issue(
-    "each change of a savepoint visits all others; CPU times vary with load", strict=False
-)
 def test_change_savepoint_at_cost_independent_of_other_savepoints(cluster, is_control):
     """A restart spends that time again for each logged change, and serves nothing meanwhile."""
     cluster.start_store()
@@ -134,5 +182,6 @@ def test_change_savepoint_at_cost_independent_of_other_savepoints(cluster, is_co
     with ThreadPoolExecutor(8) as executor:
         names = [f"sink-{index}" for index in range(0 if is_control else 128)]
         list(executor.map(lambda name: create_savepoint(name, tables), names))
-    loaded_secs = measure_advances()
+    # The bug delays every advance, and a checkpoint or a busy machine only some.
+    loaded_secs = min(measure_advances() for _ in range(3))
     assert loaded_secs < 2 * baseline_secs + 0.05

@@ -286,6 +286,13 @@ impl Client {
         })
     }
 
+    /// Returns the number of collections that the savepoint names, or 0 if it does not exist.
+    #[doc(hidden)]
+    pub async fn count_savepoint_collections(&self, name: &str) -> Result<usize> {
+        let page = self.fetch_savepoint_entries(name, String::new(), 1).await?;
+        Ok(page.first().filter(|it| it.name == name).map_or(0, |it| it.collections.len()))
+    }
+
     /// Returns the savepoints whose names start with `prefix`, in order of name. A tenant's credential
     /// needs a `prefix` that starts with `TENANT/`.
     pub async fn list_savepoints(&self, prefix: &str) -> Result<Vec<Savepoint>> {
@@ -343,15 +350,24 @@ impl Client {
         Ok(())
     }
 
+    async fn fetch_savepoint_entries(
+        &self,
+        prefix: &str,
+        after: String,
+        limit: u32,
+    ) -> Result<Vec<SavepointEntry>> {
+        let request = CatalogRequest::ListSavepoints { prefix: prefix.to_owned(), after, limit };
+        let response = self.query_catalog(request, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::Savepoints(page) => page)
+    }
+
     async fn fetch_savepoints(
         &self,
         prefix: &str,
         after: String,
         limit: u32,
     ) -> Result<Vec<Savepoint>> {
-        let request = CatalogRequest::ListSavepoints { prefix: prefix.to_owned(), after, limit };
-        let response = self.query_catalog(request, self.get_deadline()).await?;
-        let page = extract_response!(response, ControlResponse::Savepoints(page) => page)?;
+        let page = self.fetch_savepoint_entries(prefix, after, limit).await?;
         let ids = BTreeSet::from_iter(page.iter().flat_map(|entry| &entry.collections).copied());
         let found = self.find_collections(&Vec::from_iter(ids)).await?.into_iter().flatten();
         let by_id = BTreeMap::from_iter(found.map(|collection| (collection.id(), collection)));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use jovial_client::{Error, Result};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::access::Caller;
@@ -64,7 +65,17 @@ impl Budget {
 
     /// Like [`Self::wait_for_units`] for one unit, and fails with `overloaded` after `timeout`.
     pub async fn wait_for_slot(&self, caller: &Caller, timeout: Duration) -> Result<Permit> {
-        tokio::time::timeout(timeout, self.wait_for_units(caller, 1)).await.map_err(|_| {
+        self.wait_with_timeout(caller, 1, timeout).await
+    }
+
+    /// Like [`Self::wait_for_units`], and fails with `overloaded` after `timeout`.
+    pub async fn wait_with_timeout(
+        &self,
+        caller: &Caller,
+        unit_count: usize,
+        timeout: Duration,
+    ) -> Result<Permit> {
+        tokio::time::timeout(timeout, self.wait_for_units(caller, unit_count)).await.map_err(|_| {
             let (name, limit) = (self.name, self.limit);
             let message =
                 format!("earlier calls are still running: {name}={limit}, timeout={timeout:?}");
@@ -102,6 +113,35 @@ impl Permit {
         self.total.merge(other.total);
         if let (Some(tenant), Some(other)) = (&mut self.tenant, other.tenant) {
             tenant.merge(other);
+        }
+    }
+}
+
+/// Returns its permit to the budget only some time after it is dropped.
+#[derive(Debug)]
+pub struct DelayedPermit {
+    permit: Option<Permit>,
+    delay: Duration,
+}
+
+impl DelayedPermit {
+    pub fn new(permit: Option<Permit>, delay: Duration) -> Self {
+        Self { permit, delay }
+    }
+
+    pub fn release_now(mut self) {
+        self.permit = None;
+    }
+}
+
+impl Drop for DelayedPermit {
+    fn drop(&mut self) {
+        if let (Some(permit), Ok(runtime)) = (self.permit.take(), Handle::try_current()) {
+            let delay = self.delay;
+            runtime.spawn(async move {
+                tokio::time::sleep(delay).await;
+                drop(permit);
+            });
         }
     }
 }

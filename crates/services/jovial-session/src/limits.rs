@@ -40,8 +40,10 @@ pub const PARTITIONS_PER_STREAM: usize = 3;
 pub const MAX_LISTINGS: usize = 64;
 /// The most lists of collections that are being built, each of which is in memory whole.
 pub const MAX_RUNNING_LISTINGS: usize = 2;
-/// The most calls on views that run, each of which reads every definition.
+/// The most calls on views that run, each of which has the outlines of up to all views in memory.
 pub const MAX_RUNNING_VIEW_CALLS: usize = 8;
+/// The most bytes that calls on single savepoints keep for their collections. Further calls wait.
+pub const MAX_SAVEPOINT_STATE_BYTES: usize = 128 << 20;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
 /// The most `CommitOrdered` calls. Each may buffer one message outside `MAX_BUFFERED_REQUEST_BYTES`.
@@ -50,6 +52,9 @@ pub const MAX_ORDERED_STREAMS: usize = 64;
 pub const MAX_ORDERED_BYTES: usize = 256 << 20;
 /// The most leases, leaderships and waiting campaigns of callers.
 pub const MAX_LEASES: usize = 4096;
+/// The most leases and leaderships of tenants that the authority has not released, ended ones included.
+/// One tenant's share in 30 sessions is below the 50,000 that their common credential can have there.
+pub const MAX_UNRELEASED_LEASES: usize = 6400;
 /// One tenant's credentials can take this fraction of each capacity.
 pub const TENANT_SHARE_DIVISOR: usize = 4;
 /// The most targets of a read or a listen, and the most collections of a hold.

@@ -20,7 +20,8 @@ use crate::idempotency::OrphanEnds;
 use crate::limits::{
     CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_ORDERED_BYTES,
     MAX_ORDERED_STREAMS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS,
-    MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
+    MAX_SAVEPOINT_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNRELEASED_LEASES,
+    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
@@ -48,6 +49,8 @@ pub struct Session {
     pub holds: Arc<Registry<Arc<CallerHold>>>,
     pub reservations: Registry<Reservation>,
     pub leases: Registry<Arc<CallerLease>>,
+    pub unreleased_leases: Budget,
+    pub savepoint_state: Budget,
     pub streams: Budget,
     pub ordered_streams: Budget,
     pub ordered_state: Budget,
@@ -77,6 +80,8 @@ impl Session {
             holds: Arc::new(Registry::new("max_holds", MAX_HANDLES, CALLER_TIMEOUT)),
             reservations: Registry::new("max_reservations", MAX_HANDLES, RESERVATION_TIMEOUT),
             leases: Registry::new("max_leases", MAX_LEASES, CALLER_TIMEOUT),
+            unreleased_leases: Budget::new("max_unreleased_leases", MAX_UNRELEASED_LEASES),
+            savepoint_state: Budget::new("max_savepoint_state_bytes", MAX_SAVEPOINT_STATE_BYTES),
             streams: Budget::new("max_streams", MAX_STREAMS),
             ordered_streams: Budget::new("max_ordered_streams", MAX_ORDERED_STREAMS),
             ordered_state: Budget::new("max_ordered_bytes", MAX_ORDERED_BYTES),

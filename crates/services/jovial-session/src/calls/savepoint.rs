@@ -8,10 +8,29 @@ use jovial_client::{Collection, Error, Result, Savepoint, SavepointAdvanceOption
 use super::history::{apply_history_versions, list_history_versions};
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
+use crate::budget::Permit;
 use crate::limits::MAX_TARGETS;
 use crate::session::{Session, translate_fenced};
 
+/// What a call keeps for one collection with the longest name: its handle, its description, its hold
+/// and its part of the response.
+const COLLECTION_STATE_BYTES: usize = 2 << 10;
+/// The catalog's entry of the widest savepoint, in its frame and decoded.
+const ENTRY_BYTES: usize = 512 << 10;
+
 impl Session {
+    async fn wait_for_savepoint_state(&self, caller: &Caller, byte_count: usize) -> Result<Permit> {
+        self.savepoint_state.wait_with_timeout(caller, byte_count, self.client.timeout()).await
+    }
+
+    /// Waits for the memory of a call on the existing savepoint `name`.
+    async fn take_savepoint_memory(&self, caller: &Caller, name: &str) -> Result<Permit> {
+        let entry_permit = self.wait_for_savepoint_state(caller, ENTRY_BYTES).await?;
+        let collection_count = self.client.count_savepoint_collections(name).await?;
+        drop(entry_permit);
+        self.wait_for_savepoint_state(caller, collection_count * COLLECTION_STATE_BYTES).await
+    }
+
     pub async fn create_savepoint(
         &self,
         caller: &Caller,
@@ -21,11 +40,15 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
         let permit = self.take_name_memory(caller, &request.collections)?;
+        let state_bytes = request.collections.len() * COLLECTION_STATE_BYTES;
+        let state = self.wait_for_savepoint_state(caller, state_bytes).await?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
         let collections = apply_history_versions(collections, &request.history_versions);
         let (client, ttl) = (self.client.clone(), Duration::from_millis(request.ttl_ms));
-        let create =
-            async move { client.create_savepoint(&request.name, &collections, time, ttl).await };
+        let create = async move {
+            let _state = state;
+            client.create_savepoint(&request.name, &collections, time, ttl).await
+        };
         let savepoint = self.run_to_completion(caller, permit, create).await;
         Ok(to_api_savepoint(caller, savepoint.map_err(translate_fenced)?))
     }
@@ -38,6 +61,7 @@ impl Session {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
         let api::AdvanceSavepointRequest { name, mut history_versions, .. } = request;
+        let _permit = self.take_savepoint_memory(caller, &name).await?;
         // Without the flag, a timestamp that has no version is one of the history that is held.
         if request.timestamp.is_some()
             && history_versions.is_empty()
@@ -68,6 +92,7 @@ impl Session {
         request: api::GetSavepointRequest,
     ) -> Result<api::Savepoint> {
         caller.authorize_savepoint(&request.name)?;
+        let _permit = self.take_savepoint_memory(caller, &request.name).await?;
         Ok(to_api_savepoint(caller, self.client.get_savepoint(&request.name).await?))
     }
 

@@ -26,7 +26,9 @@ use super::admission::get_error_encoder;
 use crate::access::Caller;
 use crate::backlog::{Backlog, BacklogGuard};
 use crate::budget::Budget;
-use crate::limits::{MAX_BUFFERED_REQUEST_BYTES, MAX_STREAMS, STREAM_WINDOW_BYTES};
+use crate::limits::{
+    CALL_OVERHEAD_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_STREAMS, STREAM_WINDOW_BYTES,
+};
 use crate::metrics::METRICS;
 use crate::session::Session;
 
@@ -38,8 +40,9 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const MIN_RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const TCP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Leaves room beside the most listens, since a client queues further calls until one ends.
-const MAX_CALLS_PER_CONNECTION: u32 = 2 * MAX_STREAMS as u32;
+/// Exceeds what the budgets admit, so no call that waits keeps a renewal in its client's queue.
+const MAX_CALLS_PER_CONNECTION: u32 =
+    (MAX_BUFFERED_REQUEST_BYTES / CALL_OVERHEAD_BYTES + 2 * MAX_STREAMS) as u32;
 /// Each call that can stop reading its request is charged for its window. So together they cannot
 /// fill this window, which would block every call of the connection.
 const CONNECTION_WINDOW_BYTES: usize = MAX_BUFFERED_REQUEST_BYTES + STREAM_WINDOW_BYTES;

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::holds::HoldSet;
 use super::writer::WriterSet;
 use crate::access::Caller;
-use crate::budget::Permit;
+use crate::budget::{DelayedPermit, Permit};
 use crate::session::{Session, has_ended, translate_fenced};
 
 /// The session renews a lease until its caller has been silent for this share of its duration.
@@ -33,6 +33,8 @@ const HANDLE_TIMEOUT_FACTOR: u32 = 2;
 /// At the session's shutdown, a lease that is not closed within this time expires. `CloseLease` waits
 /// as long for the authority.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The authority keeps an ended lease, for its holds, until this long after its last renewal.
+const RELEASE_DELAY: Duration = Duration::from_secs(20);
 
 /// A caller's lease, and the handles under it.
 pub struct CallerLease {
@@ -43,6 +45,7 @@ pub struct CallerLease {
     /// The holds, and the sequence of their latest change.
     holds: tokio::sync::Mutex<(HoldSet, u64)>,
     pub(super) writers: Mutex<WriterSet>,
+    _unreleased: DelayedPermit,
 }
 
 impl CallerLease {
@@ -111,10 +114,18 @@ impl Session {
         (options.duration, options.watchdog) = (duration, Some(watchdog));
         options.is_delegated = true;
         let permit = self.leases.reserve_handle(caller)?;
-        let lease = self.client.open_lease(options).await?;
+        // A cancelled call may have opened a lease.
+        let unreleased = DelayedPermit::new(self.reserve_unreleased_lease(caller)?, RELEASE_DELAY);
+        let lease = match self.client.open_lease(options).await {
+            Ok(lease) => lease,
+            Err(error) => {
+                unreleased.release_now();
+                return Err(error);
+            }
+        };
         Ok(api::OpenLeaseResponse {
             lease_id: lease.id().0,
-            lease: self.register_lease(caller, permit, lease, duration, None),
+            lease: self.register_lease(caller, (permit, unreleased), lease, duration, None),
             renew_interval_ms: (watchdog / RENEWALS_PER_WATCHDOG).as_millis() as u32,
             timeout_ms: (watchdog + duration).as_millis() as u32,
         })
@@ -183,6 +194,7 @@ impl Session {
         let CallerLease { lease, duration, .. } = &*entry;
         let (election, permit) =
             (lease.open_election(&request.role), self.leases.reserve_handle(caller)?);
+        let unreleased = self.reserve_unreleased_lease(caller)?;
         let Some(victory) = self.shutdown.run_until_cancelled(election.campaign()).await else {
             // Only this response can tell the caller that it need not wait for the lease's expiry.
             wait_for_close(entry.close_in_background()).await;
@@ -190,23 +202,30 @@ impl Session {
         };
         let leadership = victory.map_err(|error| translate_closed(error, lease, request.lease))?;
         let child = Lease::clone(&leadership);
+        let permits = (permit, DelayedPermit::new(unreleased, RELEASE_DELAY));
         Ok(api::CampaignResponse {
             lease_id: leadership.id().0,
             epoch: leadership.epoch().0,
-            lease: self.register_lease(caller, permit, child, *duration, Some(request.lease)),
+            lease: self.register_lease(caller, permits, child, *duration, Some(request.lease)),
         })
+    }
+
+    /// The authority counts every caller's lease toward the share of the session's credential.
+    fn reserve_unreleased_lease(&self, caller: &Caller) -> Result<Option<Permit>> {
+        caller.tenant().map(|_| self.unreleased_leases.take_units(caller, 1)).transpose()
     }
 
     fn register_lease(
         &self,
         caller: &Caller,
-        permit: Permit,
+        (permit, _unreleased): (Permit, DelayedPermit),
         lease: Lease,
         duration: Duration,
         parent_handle: Option<u64>,
     ) -> u64 {
         let (holds, writers) = Default::default();
-        let entry = Arc::new(CallerLease { lease, duration, parent_handle, holds, writers });
+        let entry =
+            Arc::new(CallerLease { lease, duration, parent_handle, holds, writers, _unreleased });
         self.leases.insert_reserved(caller, permit, HANDLE_TIMEOUT_FACTOR * duration, entry)
     }
 
