@@ -275,3 +275,15 @@ One run of 0.6.0 after it had 5,500 in the median second and failures before the
 **Eighth question for 48 machines.** The flow control, the hubs and the log's syncs have changed since 0.6.0, whose calls failed for most of a minute after a cut or a power loss.
 At the steady rate of `growth.toml`, do calls still fail without a fault, under single faults, or over 10 s after service resumes? Does any promise break under real power loss?
 No one machine can carry that load, or drop unsynced writes.
+
+One run each of `b35698a5`, with TLS and `timeout_secs=10`, on a new store in three zones. The histories had **no violation in 530 million operations**, and every collection was audited.
+No lease ended falsely, except in the cut, which must end them. The skeleton was not run, and the figures of 0.6.0 are from other machines.
+
+| Run | Now | 0.6.0 |
+|---|---|---|
+| 150 s. From second 58, 20 s apart: the catalog's leader is killed for 10 s, the authority's is frozen for 8 s, a node loses power for 5 s, and one is wiped | 14 calls failed. 13 of them had started before the first fault, and the cause was not traced. Commit p50 / p99: 104 / 773 ms | 121 failed |
+| All clients are cut off for 40 s | The last second with over 1% of failures was the fifth after the cut had healed. About six calls a second failed from then on, which is near the rate at which workers with ended leases exit | 58 s |
+| Later in that run, a zone loses power for 15 s | No call failed during the loss. 3,500 that started within about 7 s of its return did | 12 s |
+| All nodes lose power for 5 s | No commit for 11 s. **Calls that started up to 24 s later failed,** and goodput fell to 61,000 a second after 12 s. Nodes took 720 detours in 33 s | 42 s |
+
+The run of 240 s without faults was not made. These runs preceded the fix of [multiplied resends](bugs/resumed-node-multiplies-resends.md), which may be a cause of the last row.

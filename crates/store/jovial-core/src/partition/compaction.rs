@@ -228,6 +228,9 @@ impl Partition {
     }
 
     fn end_round(&mut self, effects: &mut Vec<Effect>) {
+        if self.rules >= Rules::Version6 {
+            self.jumps.forget_start();
+        }
         self.fail_overdue_handovers(effects);
         self.truncate_change_logs();
         effects.push(Effect::SincesAdvanced);

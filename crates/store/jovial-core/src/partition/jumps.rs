@@ -54,6 +54,12 @@ impl TimelineJumps {
         }
     }
 
+    /// Forgets the step from a stamp that preceded the first published timestamp. It would keep all the
+    /// history of each source whose upper is before the cluster's start.
+    pub fn forget_start(&mut self) {
+        self.0.retain(|(start, end)| !(*start..*end).contains(&Timestamp::TIMELINE_START));
+    }
+
     pub fn forget_through(&mut self, timestamp: Timestamp) {
         self.0.retain(|(_, end)| *end > timestamp);
     }

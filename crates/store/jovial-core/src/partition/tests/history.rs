@@ -189,6 +189,16 @@ fn retain_history_across_a_jump_of_the_timeline() {
 }
 
 #[test]
+fn compact_an_old_source_after_a_first_entry_below_the_timeline() {
+    let mut fixture = Fixture::new();
+    fixture.mutate_at(20_001, Mutation::OpenWriters(vec![(SOURCE, None)]));
+    fixture.append(NOW, NOW - 1000, None);
+    fixture.apply(NOW + 1, Command::AdvanceSinces);
+    fixture.apply(NOW + 2, Command::AdvanceSinces);
+    assert_eq!(fixture.get_frontiers(SOURCE).0, NOW - 1011);
+}
+
+#[test]
 fn grant_no_exact_hold_that_a_gap_can_cover() {
     let not_computed = |at| Refusal::NotComputed { collection: SOURCE, timestamp: Timestamp(at) };
     let mut fixture = Fixture::default();
