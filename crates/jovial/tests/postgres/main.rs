@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod known_issues;
 mod random;
 mod refusals;
 mod server;
@@ -17,6 +18,18 @@ use crate::server::{Postgres, count_store_rows};
 /// Returns the number of transactions that the replicator has committed.
 fn count_transactions(cluster: &TestCluster) -> u64 {
     cluster.read_keys("pg/slot-jovial")[0].parse().unwrap()
+}
+
+/// Checks that `insert_sql` causes no snapshot of a publication with the table `marker`.
+fn check_insert_without_snapshot(schema_sql: &str, insert_sql: &str) {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(&format!("CREATE TABLE marker AS SELECT 1 AS id; {schema_sql}"));
+    let _replicator = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["marker"]);
+    let sender_id = postgres.wait_for_sender();
+    postgres.run_sql(&format!("{insert_sql}; INSERT INTO marker VALUES (2)"));
+    postgres.wait_until_replicated(&cluster, &["marker"]);
+    assert_eq!(postgres.wait_for_sender(), sender_id, "an insert has caused a snapshot");
 }
 
 #[test]
@@ -101,6 +114,18 @@ fn follow_commands_that_log_no_rows() {
         postgres.run_sql(sql);
         postgres.wait_until_replicated(&cluster, &["items", "parts", "keyless"]);
     }
+}
+
+/// Only version 18 marks such a key in the log.
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn insert_without_snapshot_under_root_whose_key_is_not_valid() {
+    check_insert_without_snapshot(
+        "CREATE TABLE events (id int NOT NULL) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF events DEFAULT; ALTER TABLE ONLY events ADD PRIMARY KEY (id);
+        CREATE PUBLICATION everything FOR TABLE marker, events WITH (publish_via_partition_root)",
+        "INSERT INTO events VALUES (1)",
+    );
 }
 
 #[test]

@@ -84,3 +84,30 @@ fn refuse_slots_and_tables_of_others() {
     assert_eq!(slots, "inactive\njovial\nstandby\n");
     assert_eq!(postgres.wait_for_sender(), sender_id);
 }
+
+#[test]
+#[ignore = "needs Debian's postgresql package"]
+fn wait_for_table_that_has_left_the_publication_of_another_slot() {
+    let (cluster, postgres) = (TestCluster::start(1), Postgres::start());
+    postgres.run_sql(
+        "CREATE TABLE moved AS SELECT 1 AS id;
+        CREATE PUBLICATION everything FOR TABLE moved; CREATE PUBLICATION second",
+    );
+    let owner = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["moved"]);
+    drop(owner);
+    postgres.run_sql(
+        "ALTER PUBLICATION everything DROP TABLE moved; ALTER PUBLICATION second ADD TABLE moved;
+        INSERT INTO moved VALUES (2)",
+    );
+    let (slot, publication) = ("second".into(), "second".into());
+    let _receiver =
+        Replicator::start(&cluster, Options { slot, publication, ..postgres.build_options() });
+    // A second attempt has another slot, and shows that the first has met the claim.
+    let query = "SELECT confirmed_flush_lsn FROM pg_replication_slots
+        WHERE slot_name = 'second' AND confirmed_flush_lsn IS NOT NULL";
+    let first_lsn = postgres.wait_for_row(query);
+    postgres.wait_for_row(&format!("{query} AND confirmed_flush_lsn <> '{}'", first_lsn.trim()));
+    let _owner = postgres.start_replicator(&cluster);
+    postgres.wait_until_replicated(&cluster, &["moved"]);
+}

@@ -10,12 +10,33 @@ use serde::{Deserialize, Serialize};
 
 use crate::Options;
 use crate::schema::Schema;
+use crate::session::{Session, quote_literal};
 
 /// The value of a row, whose key is the name of a collection.
 #[derive(Deserialize, Serialize, PartialEq)]
 struct Claim {
     slot: String,
     collection_id: u32,
+    /// The slot's publication.
+    #[serde(default)]
+    publication: String,
+    /// The object id of PostgreSQL's table.
+    #[serde(default)]
+    table_id: u32,
+}
+
+/// Returns whether the table `table_id` has left the publication of `claim`, whose slot will release it.
+async fn has_left_publication(
+    session: &mut Session,
+    claim: &Claim,
+    table_id: u32,
+) -> anyhow::Result<bool> {
+    let query = format!(
+        "SELECT FROM pg_publication WHERE pubname = {}
+          AND {table_id} NOT IN (SELECT relid FROM pg_get_publication_tables(pubname))",
+        quote_literal(&claim.publication)
+    );
+    Ok(claim.table_id == table_id && !session.run_query(&query).await?.is_empty())
 }
 
 async fn find_collection(client: &Client, name: &str) -> anyhow::Result<Option<Collection>> {
@@ -65,24 +86,30 @@ pub async fn is_slot_known(client: &Client, options: &Options) -> anyhow::Result
 pub async fn replace_claims(
     transaction: &mut Transaction,
     client: &Client,
+    session: &mut Session,
     schema: &Schema,
     options: &Options,
 ) -> anyhow::Result<()> {
     let spec = CollectionSpec::table(get_table_name(options));
     let claims_table = client.ensure_collections(&[spec]).await?.swap_remove(0);
     let mut claims = read_claims(client, &claims_table).await?;
-    for (definition, table) in schema.tables.values() {
+    for (&table_id, (definition, table)) in &schema.tables {
         let name = definition.get_collection_name(options);
-        let new = Claim { slot: options.slot.clone(), collection_id: table.id().0 };
+        let (slot, publication) = (options.slot.clone(), options.publication.clone());
+        let new = Claim { slot, collection_id: table.id().0, publication, table_id };
         let old = claims.remove(&name);
         match &old {
             Some((old, _)) if *old == new => continue,
-            Some((Claim { slot, .. }, _)) if *slot != options.slot => {
+            Some((claim @ Claim { slot, .. }, _)) if *slot != options.slot => {
                 let stream = options.get_stream_name(slot);
                 if find_collection(client, &stream).await?.is_some() {
-                    return Err(definition.build_refusal(format!(
+                    let cause = format!(
                         "slot {slot} replicates into {name}; if that replicator is retired, drop {stream}"
-                    )));
+                    );
+                    return Err(match has_left_publication(session, claim, table_id).await? {
+                        true => anyhow::anyhow!("waiting for the release of a table: {cause}"),
+                        false => definition.build_refusal(cause),
+                    });
                 }
             }
             _ => {}

@@ -114,10 +114,13 @@ fn check_relation(
 ) -> anyhow::Result<()> {
     let is_full = replica_identity == FULL_IDENTITY;
     if let Some((definition, _)) = schema.tables.get(&oid) {
-        // With a full identity, every column is marked as a key.
-        let actual = columns.iter().map(|it| (&*it.name, it.type_id, it.is_key()));
-        let expected =
-            definition.columns.iter().map(|it| (&*it.name, it.type_id, it.is_identity || is_full));
+        // A full identity marks every column as a key, and version 18 marks a key that is not valid yet.
+        let needs_key = definition.needs_upserts() && !is_full;
+        let actual = columns.iter().map(|it| (&*it.name, it.type_id, needs_key && it.is_key()));
+        let expected = definition
+            .columns
+            .iter()
+            .map(|it| (&*it.name, it.type_id, needs_key && it.is_identity));
         anyhow::ensure!(
             name == definition.name
                 && is_full == definition.has_full_identity

@@ -66,7 +66,7 @@ async fn copy_snapshot(
     );
     let schema = schema?;
     let mut transaction = lease.begin_transaction();
-    claims::replace_claims(&mut transaction, lease.client(), &schema, options).await?;
+    claims::replace_claims(&mut transaction, lease.client(), session, &schema, options).await?;
     let mut stream = options.open_stream(lease, true).await?;
     for (oid, (definition, table)) in &schema.tables {
         let result = copy_rows(origin, session, *oid, (definition, table), &mut transaction).await;
