@@ -15,4 +15,6 @@
 | Evict a listen that is unread for 1 or 2 s while others wait | Socket buffers hide a slow reader's progress for longer than that, so the evictions would return |
 
 - **Cost:** callers that never read delay other large batches, by 20 s for each 85 of them, or 21 within a tenant's share. Small batches, small reads and commits do not wait.
+  Four tenants could thus delay all others, so a quarter of the memory is now kept for tenants that have no other large listen. That takes over 21 tenants, or callers
+  without a tenant's credential (`serve_tenant_while_unread_listens_of_eight_others_have_their_shares`).
 - **Tests:** `complete_snapshots_and_large_transactions_of_listens_above_capacity` and `refuse_new_responses_and_evict_only_unread_entries`.

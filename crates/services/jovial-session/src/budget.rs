@@ -20,6 +20,7 @@ pub struct Budget {
     /// The name of the limit, for errors.
     name: &'static str,
     limit: usize,
+    share_limit: usize,
     total: Arc<Semaphore>,
     /// Has an entry for each tenant that has presented a credential.
     tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
@@ -34,7 +35,13 @@ pub struct Permit {
 
 impl Budget {
     pub fn new(name: &'static str, limit: usize) -> Self {
-        Self { name, limit, total: Arc::new(Semaphore::new(limit)), tenants: Mutex::default() }
+        Self::with_share(name, limit, limit.div_ceil(TENANT_SHARE_DIVISOR))
+    }
+
+    /// Like [`Self::new`], with `share_limit` units for each tenant.
+    pub fn with_share(name: &'static str, limit: usize, share_limit: usize) -> Self {
+        let total = Arc::new(Semaphore::new(limit));
+        Self { name, limit, share_limit, total, tenants: Mutex::default() }
     }
 
     /// Fails with `overloaded` instead of waiting.
@@ -84,7 +91,7 @@ impl Budget {
     }
 
     pub fn share_limit(&self) -> usize {
-        self.limit.div_ceil(TENANT_SHARE_DIVISOR)
+        self.share_limit
     }
 
     fn get_share(&self, caller: &Caller) -> Option<Arc<Semaphore>> {

@@ -12,6 +12,7 @@ mod calls;
 mod deadline;
 mod idempotency;
 mod limits;
+mod listen_budget;
 mod metrics;
 mod registry;
 mod session;

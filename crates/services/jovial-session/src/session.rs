@@ -18,11 +18,12 @@ use crate::budget::{Budget, Permit};
 use crate::calls::CallerLease;
 use crate::idempotency::OrphanEnds;
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_ORDERED_BYTES,
-    MAX_ORDERED_STREAMS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS,
-    MAX_SAVEPOINT_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNRELEASED_LEASES,
-    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
+    CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTINGS, MAX_ORDERED_BYTES, MAX_ORDERED_STREAMS,
+    MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS, MAX_SAVEPOINT_STATE_BYTES,
+    MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNRELEASED_LEASES, MAX_UNSENT_RESPONSE_BYTES,
+    MAX_WRITE_STATE_BYTES,
 };
+use crate::listen_budget::ListenBudget;
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
 
@@ -61,7 +62,7 @@ pub struct Session {
     pub write_state: Budget,
     pub scan_pages: Budget,
     pub connection_backlog: Backlog,
-    pub listen_pages: Arc<Budget>,
+    pub listen_pages: Arc<ListenBudget>,
     /// The sources of the streams that `shutdown` has ended. Like `holds`, they keep their holds
     /// until the lease expires, so that their callers can resume through another session.
     pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
@@ -92,7 +93,7 @@ impl Session {
             write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),
             connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
-            listen_pages: Budget::new("max_listen_bytes", MAX_LISTEN_BYTES).into(),
+            listen_pages: Arc::default(),
             interrupted_sources: Arc::default(),
             orphan_ends: OrphanEnds::default(),
             detached_calls: TaskTracker::new(),

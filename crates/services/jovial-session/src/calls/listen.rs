@@ -16,8 +16,8 @@ use tokio::time::{Instant, timeout};
 use super::page::PageBuilder;
 use super::read::count_excess_bytes;
 use super::stream::ResponseSender;
-use crate::budget::{Budget, Permit};
 use crate::limits::SMALL_RESPONSE_BYTES;
+use crate::listen_budget::ListenBudget;
 use crate::session::run_under_lease;
 
 /// How long a listen without memory fetches ahead of a caller who does not read, and how long one
@@ -31,7 +31,7 @@ pub(super) struct ListenForwarder {
     pub listen: Listen,
     pub builder: PageBuilder,
     pub sender: ResponseSender<api::ListenResponse>,
-    pub page_budget: Arc<Budget>,
+    pub page_budget: Arc<ListenBudget>,
     /// The memory of the pages in flight, if none exceeds `PAGE_BYTES`.
     pub prefetch_bytes: usize,
 }
@@ -61,7 +61,7 @@ impl ListenForwarder {
         sent_upper: &mut Timestamp,
     ) -> Result<Option<ListenBatch>> {
         let (budget, caller) = (self.page_budget.clone(), self.sender.caller.clone());
-        let mut wait = pin!(budget.wait_for_units(&caller, self.count_required_bytes(&batch)));
+        let mut wait = pin!(budget.wait_for_bytes(&caller, self.count_required_bytes(&batch)));
         let mut permit = match (&mut wait).now_or_never() {
             Some(permit) => permit,
             None => {
@@ -74,7 +74,8 @@ impl ListenForwarder {
         };
         let started_at = Instant::now();
         loop {
-            self.extend_permit(&mut permit, &batch);
+            // Larger rows take more memory if there is any.
+            let _ = budget.extend_permit(&caller, &mut permit, self.count_required_bytes(&batch));
             let has_upper = batch.get_progress().is_some();
             self.send_batch(batch, sent_upper, true).await?;
             batch = match has_upper {
@@ -89,14 +90,6 @@ impl ListenForwarder {
 
     fn count_required_bytes(&self, batch: &ListenBatch) -> usize {
         self.prefetch_bytes + batch.updates.iter().map(count_excess_bytes).max().unwrap_or(0)
-    }
-
-    /// Takes more memory for larger rows, if there is any. A wait with memory could deadlock.
-    fn extend_permit(&self, permit: &mut Permit, batch: &ListenBatch) {
-        let missing_bytes = self.count_required_bytes(batch).saturating_sub(permit.unit_count());
-        if let Ok(more) = self.page_budget.take_units(&self.sender.caller, missing_bytes) {
-            permit.merge(more);
-        }
     }
 
     async fn receive_batch(&mut self) -> Result<ListenBatch> {
