@@ -18,7 +18,7 @@ use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::{
     MAX_COMMIT_COLLECTIONS, MAX_COMMIT_PRECONDITIONS, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS,
-    MAX_NAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS,
+    MAX_NAME_BYTES, MAX_PRECONDITIONS, MAX_TENANT_HOLDS, MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, KeyRange, LeaseId, Row, Timestamp};
 use tokio::io::{AsyncReadExt, copy};
@@ -291,6 +291,32 @@ async fn commit_during_a_bulk_drop_under_600_000_holds() {
         () = commit_rows => {}
     }
     println!("longest_latency={longest_latency:?}");
+}
+
+/// See journal/bugs/tenant-holds-block-backup.md.
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_tenant_whose_concurrent_holds_have_reached_their_limit() {
+    const TABLE_COUNT: usize = 4096;
+    let cluster = TestCluster::start(1);
+    let client = connect(&cluster).await;
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let specs = (0..TABLE_COUNT).map(|index| CollectionSpec::table(format!("t/c{index}")));
+    let tables = client.create_collections(&Vec::from_iter(specs)).await.unwrap();
+    let sinces = Vec::from_iter(tables.iter().map(|table| (table.clone(), Timestamp::MIN)));
+    let acquire_until_refusal = async |_| {
+        let mut holds = Vec::new();
+        loop {
+            match lease.acquire_holds(&sinces, HoldMode::AtLeast).await {
+                Ok(hold) => holds.push(hold),
+                Err(error) if error.kind == ErrorKind::Invalid => return holds,
+                Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
+            }
+        }
+    };
+    let holds = join_all((0..16).map(acquire_until_refusal)).await;
+    assert_eq!(holds.iter().map(Vec::len).sum::<usize>() * TABLE_COUNT, MAX_TENANT_HOLDS);
+    let directory = tempfile::tempdir().unwrap();
+    cluster.run(&["backup", directory.path().join("backup").to_str().unwrap()]);
 }
 
 /// See journal/bugs/memory-limit-is-exceeded.md.

@@ -65,6 +65,10 @@ pub enum DataRequest {
 /// The most mutations of one [`DataRequest::DowngradeEach`].
 pub const MAX_DOWNGRADE_PARTITIONS: usize = 1024;
 
+/// A hold set with this id or a higher one is an operator's backup. It may exceed the limits on holds by
+/// one tenant's, so no tenant can prevent a backup.
+pub const FIRST_BACKUP_HOLD: u64 = 1 << 63;
+
 impl DataRequest {
     /// Returns whether it is a client's request that only moves frontiers. See [`Mutation::is_deferrable`].
     pub fn is_deferrable(&self) -> bool {

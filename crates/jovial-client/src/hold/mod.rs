@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jovial_net::Role;
 use jovial_proto::Refusal;
-use jovial_proto::data::{Mutation, Outcome};
+use jovial_proto::data::{FIRST_BACKUP_HOLD, Mutation, Outcome};
 use jovial_proto::read::ReadTime;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::Mutex;
@@ -116,15 +117,27 @@ impl Lease {
         sinces: &[(Collection, Timestamp)],
         mode: HoldMode,
     ) -> Result<ReadHold> {
-        let hold = self.create_hold();
+        let hold = self.create_hold(0);
         hold.add(sinces, mode).await?;
         Ok(hold)
     }
 
-    fn create_hold(&self) -> ReadHold {
+    /// Returns an empty set for a backup. With an operator's credential, it may exceed the limits on
+    /// holds, which tenants may have reached.
+    #[doc(hidden)]
+    pub fn create_backup_hold(&self) -> ReadHold {
+        let role = self.client().router().config().security.get_principal().role;
+        self.create_hold(if matches!(role, Role::Local | Role::Operator) {
+            FIRST_BACKUP_HOLD
+        } else {
+            0
+        })
+    }
+
+    fn create_hold(&self, first_id: u64) -> ReadHold {
         let set = HoldSet {
             lease: self.clone_for_background(),
-            id: self.allocate_handle_id(),
+            id: first_id + self.allocate_handle_id(),
             state: Mutex::default(),
             has_unresolved_batch: tokio::sync::Mutex::default(),
         };
@@ -196,7 +209,7 @@ impl Lease {
     ) -> Result<ReadHold> {
         let sinces: Vec<_> =
             collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
-        let hold = self.create_hold();
+        let hold = self.create_hold(0);
         hold.acquire(&sinces, mode).await?;
         Ok(hold)
     }

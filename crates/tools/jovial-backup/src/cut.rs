@@ -62,7 +62,7 @@ struct CutBuilder<'a> {
 pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cut> {
     let timeout = lease.client().timeout().max(MIN_TIMEOUT);
     let deadline = Instant::now() + timeout;
-    let hold = lease.acquire_holds(&[], HoldMode::AtLeast).await?;
+    let hold = lease.create_backup_hold();
     let (catalog_version, pending_renames, held, names, contended) = Default::default();
     let mut builder = CutBuilder {
         lease,

@@ -229,6 +229,13 @@ pub fn authorize_data(
     if let DataRequest::Mutate { mutation: Mutation::DeferDeletions { .. }, .. } = access_set.0 {
         return require(false, principal, || "defer the deletion of collections".into());
     }
+    if let DataRequest::Mutate { mutation, .. } = access_set.0
+        && let Mutation::AcquireHolds { hold, .. } | Mutation::AcquireSkippableHolds { hold, .. } =
+            mutation
+        && *hold >= jovial_proto::data::FIRST_BACKUP_HOLD
+    {
+        return require(false, principal, || "take the holds of an operator's backup".into());
+    }
     if let DataRequest::Mutate { mutation: Mutation::RestoreMetadata { .. }, .. } = access_set.0 {
         return require(false, principal, || "restore metadata".into());
     }

@@ -23,7 +23,7 @@ pub(super) struct CaptureHolds {
 
 impl CaptureHolds {
     pub async fn new(lease: &Lease, tenant: Option<&str>) -> Result<Self> {
-        let hold = lease.acquire_holds(&[], HoldMode::Skippable).await?;
+        let hold = lease.create_backup_hold();
         let (lease, tenant) = (lease.clone(), tenant.map(str::to_owned));
         Ok(Self { lease, tenant, hold, held: Mutex::default() })
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use jovial_proto::data::{Attempt, Mutation};
+use jovial_proto::data::{Attempt, FIRST_BACKUP_HOLD, Mutation};
 use jovial_types::limits::{
     MAX_LEASE_OUTCOMES, MAX_LEASE_STAGES, MAX_PARTITION_HOLDS, MAX_PARTITION_METADATA_BYTES,
     MAX_TENANT_HOLDS, MAX_TENANT_METADATA_BYTES,
@@ -90,9 +90,11 @@ impl StateLimits {
     ) -> Result<()> {
         Self::check_attempt(partition, attempt)?;
         match mutation {
-            Mutation::AcquireHolds { sinces, .. }
-            | Mutation::AcquireSkippableHolds { sinces, .. } => {
-                let (per_tenant, per_partition) = (MAX_TENANT_HOLDS, MAX_PARTITION_HOLDS);
+            Mutation::AcquireHolds { hold, sinces, .. }
+            | Mutation::AcquireSkippableHolds { hold, sinces, .. } => {
+                let reserve = if *hold >= FIRST_BACKUP_HOLD { MAX_TENANT_HOLDS } else { 0 };
+                let (per_tenant, per_partition) =
+                    (MAX_TENANT_HOLDS + reserve, MAX_PARTITION_HOLDS + reserve);
                 let limit = Limit { name: "hold_count", per_tenant, per_partition };
                 let measure = || {
                     let mut counts = FxHashMap::<_, usize>::default();

@@ -348,3 +348,13 @@ fn authorize_each_catalog_request() {
     }
     assert_eq!(list_control_roles(ControlRequest::GetTopology), EVERYONE);
 }
+
+#[test]
+fn allow_holds_of_backup_only_to_operators() {
+    let mut request = create_mutation_request("AcquireHolds", "a/source");
+    if let DataRequest::Mutate { mutation: Mutation::AcquireHolds { hold, .. }, .. } = &mut request
+    {
+        *hold = jovial_proto::data::FIRST_BACKUP_HOLD;
+    }
+    assert_eq!(list_data_roles(&request), "");
+}
