@@ -133,8 +133,8 @@ that it was assigned to.
 | A count that overflows across timestamps | Track only the rows that had a diff of 2^20 or more, and bound the rest by one sum | An entry for every row makes `union` stateful. Leaving it to the store makes the output unreadable, so it could never be retracted |
 | What readers see | The worker retracts the output and extends a gap to the present, so reads are refused at once and the view recovers by itself | A stopped upper makes reads time out as `unavailable`, and holds the inputs for good |
 
-The join's operator cannot be interrupted within a key. Past the limit it discards its pairs, so its memory
-is bounded but its thread's time is not.
+The join's operator cannot be interrupted within a key. It computes the size of a key's output before it enumerates the pairs, so the
+limit on the output bounds its thread's time too (`refuse_join_of_skewed_key_without_enumerating_its_pairs`).
 
 ## The length of a chain
 

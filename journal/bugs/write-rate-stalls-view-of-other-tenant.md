@@ -10,8 +10,9 @@
 - **Cost.** On a worker with several tenants, a large output that is not yet appended delays its own tenant's other batches, except the
   smallest, even if memory is free.
 - **Tests.** `advance_view_while_appends_of_other_tenant_wait_for_its_write_rate` and `pass_queued_dataflows_of_backlogged_tenant`.
-- **Open.** A dataflow that is first stays first. If its batch does not fit beside the delayed outputs, as with several throttled tenants
-  or a batch of most of the budget, every batch that exceeds the shared memory waits with it. So can the batches of a tenant whose
-  first view arrives after the only tenant has filled the budget. Letting a second dataflow take free memory could deadlock the two,
-  so a fix must discard or spill the first one's pending input, which was not attempted. The expected failure is
-  `pass_first_dataflow_that_waits_for_outputs_of_other_tenants`.
+- **Second fix.** A dataflow that was first stayed first, so if its batch did not fit beside the delayed outputs, every other batch waited with it.
+  Letting a second one take free memory could deadlock the two. So the first one now discards its input: it restarts once another tenant waits and it
+  has waited for about as long as its restart takes. Its tenant is then backlogged until one of the larger outputs has been appended.
+  That costs one rebuild of the view. The test is `pass_first_dataflow_that_waits_for_outputs_of_other_tenants`.
+- **Open.** Delayed outputs keep their memory, so a batch that does not fit beside them still waits for their tenants' write rates. A fix must
+  discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`.

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use common::Running;
 use jovial_client::{
-    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, Quota, ReadTarget, ReadTime, Timestamp,
+    BufferPool, Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, ListenOptions,
+    ListenStart, Quota, ReadTarget, ReadTime, Timestamp,
 };
 use jovial_proto::control::CatalogMutation;
 use jovial_services::{OperatorWorkload, ViewSpec, create_views, list_assignments};
@@ -375,7 +376,6 @@ async fn assert_no_allocation_failure(
 
 /// See journal/bugs/input-buffers-end-worker.md.
 #[tokio::test]
-#[should_panic(expected = "the input buffers aborted the worker")]
 async fn keep_worker_alive_when_many_views_buffer_large_rows() {
     let fixture = Fixture::start().await;
     let (mut worker, log) = fixture.spawn_worker_with_log(LIMIT_MIB);
@@ -445,7 +445,6 @@ async fn keep_worker_alive_when_many_failed_views_retract_their_contents() {
 /// See journal/bugs/heap-fragmentation-ends-worker.md.
 #[cfg(target_env = "gnu")]
 #[tokio::test]
-#[should_panic(expected = "heap fragmentation aborted the worker")]
 async fn keep_worker_alive_when_larger_rows_replace_most_rows() {
     const COMMIT_COUNT: u32 = 42;
     const COMMIT_BYTES: u32 = 1_000_000;
@@ -476,4 +475,61 @@ async fn keep_worker_alive_when_larger_rows_replace_most_rows() {
     let add_rows = update_rows(1_000_000, 1, |_| true);
     let abort_message = "heap fragmentation aborted the worker";
     assert_no_allocation_failure(&mut worker, &log, abort_message, add_rows).await;
+}
+
+/// Every page beyond a few kilobytes is discarded unless it is due, and the consumer starts far behind.
+#[tokio::test]
+async fn deliver_every_update_of_listen_without_pool_memory() {
+    let fixture = Fixture::start().await;
+    let (client, lease) = (&fixture.fleet.client, &fixture.fleet.lease);
+    let mut tables = Vec::new();
+    for index in 0..3 {
+        let spec = CollectionSpec::table(format!("tenant{index}/table"));
+        tables.push(fixture.create_collection(spec.with_retention(10 * TIMEOUT)).await);
+    }
+    let mut commit_times = Vec::new();
+    for step in 0..120usize {
+        // Some commits have several pages in several partitions.
+        let (row_count, value_bytes) =
+            [(1, 10), (3, 9000), (1, 500), (4, 200_000), (2, 30)][step % 5];
+        let mut transaction = lease.begin_transaction();
+        for (_, table) in
+            tables.iter().enumerate().filter(|(index, _)| (step % 7 + 1) >> index & 1 == 1)
+        {
+            for row in 0..row_count {
+                transaction.write(
+                    table,
+                    format!("{step}/{row}").as_bytes(),
+                    &vec![1; value_bytes],
+                    1,
+                );
+            }
+        }
+        commit_times.push(transaction.commit().await.unwrap());
+    }
+    let targets = Vec::from_iter(tables.iter().map(ReadTarget::all));
+    let (start, end) = (ListenStart::Snapshot(ReadTime::At(commit_times[20])), commit_times[119]);
+    let collect_updates = async |pool_bytes: Option<usize>| {
+        let (options, pool) = (ListenOptions::default(), pool_bytes.map(BufferPool::new));
+        let mut listen = lease.listen_with_pool(&targets, start, options, pool).await.unwrap();
+        let (mut updates, mut upper) = (Vec::new(), Timestamp::MIN);
+        while upper <= end {
+            let batch = tokio::time::timeout(client.timeout(), listen.next_batch()).await;
+            let batch = batch.unwrap().unwrap();
+            for chunk in &batch.updates {
+                assert!(chunk.timestamp >= upper);
+                let position = (chunk.timestamp, chunk.target_index);
+                let rows = chunk.rows.iter();
+                updates.extend(rows.map(|it| (position, it.key.to_vec(), it.value.len(), it.diff)));
+            }
+            upper = batch.upper;
+        }
+        updates.sort();
+        updates
+    };
+    let expected = collect_updates(None).await;
+    assert!(expected.len() > 400);
+    for pool_bytes in [0, 300_000, 2_000_000, 100_000_000] {
+        assert!(collect_updates(Some(pool_bytes)).await == expected, "pool_bytes={pool_bytes}");
+    }
 }

@@ -13,12 +13,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use jovial_proto::read::{PAGE_BYTES, QueryOptions, ReadChunk, ReadPage, ReadRequest, ReadTime};
-use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, KeyRange, Result, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::buffer_pool::{BufferPool, ListenMemory, PageContext, PageMemory, count_bytes};
 use super::pager::{Pager, request_page};
 use super::pushed::{PageFuture, PushedPolls};
 use super::time::list_sources;
@@ -139,6 +141,7 @@ struct FetchPlan {
     start_timestamp: Timestamp,
     options: QueryOptions,
     progress_interval: Duration,
+    memory: Option<ListenMemory>,
 }
 
 /// The task that fetches batches ahead of the caller.
@@ -153,7 +156,8 @@ impl FetchPlan {
         client: &Client,
         controls: watch::Receiver<Controls>,
     ) -> Result<Fetcher> {
-        let Self { targets, start, start_timestamp, options, progress_interval } = self.clone();
+        let Self { targets, start, start_timestamp, options, progress_interval, memory } =
+            self.clone();
         let pagers = Pager::partition_targets(&targets, Some(start_timestamp), options)?;
         let (sender, batches) = mpsc::channel(1);
         let mut merger = Merger {
@@ -163,6 +167,7 @@ impl FetchPlan {
             controls,
             next_poll_at: Instant::now(),
             upper: start_timestamp.next(),
+            memory,
             sender,
         };
         let task = client.router().runtime().spawn(async move {
@@ -195,6 +200,19 @@ impl Lease {
         targets: &[ReadTarget],
         start: ListenStart,
         options: ListenOptions,
+    ) -> Result<Listen> {
+        self.listen_with_pool(targets, start, options, None).await
+    }
+
+    /// Like [`Self::listen_with`], but the pages that it has fetched count toward `pool` until their rows
+    /// are dropped. Beyond the pool it has one page, so the caller must drop the rows of a batch
+    /// before it waits for the next. It never waits for other listens, and fetches some pages twice instead.
+    pub async fn listen_with_pool(
+        &self,
+        targets: &[ReadTarget],
+        start: ListenStart,
+        options: ListenOptions,
+        pool: Option<BufferPool>,
     ) -> Result<Listen> {
         if targets.is_empty() {
             return Err(Error::invalid("a listen needs at least one target"));
@@ -264,6 +282,7 @@ impl Lease {
             start,
             start_timestamp,
             options: query_options,
+            memory: pool.map(ListenMemory::new),
             progress_interval,
         };
         Ok(Listen {
@@ -420,6 +439,10 @@ struct Feed {
     backoff: Option<Backoff>,
     /// The `Compacted` that ends the listen once the other feeds have reached this one's upper.
     error: Option<Error>,
+    /// The timestamp at the feed's upper, if it has updates that were discarded for lack of memory.
+    discarded_timestamp: Option<Timestamp>,
+    /// For the page that fetches them again.
+    reserved: Option<PageMemory>,
 }
 
 struct PendingRequest {
@@ -447,6 +470,8 @@ impl Feed {
             has_waited_for_sources: false,
             backoff: None,
             error: None,
+            discarded_timestamp: None,
+            reserved: None,
         }
     }
 
@@ -467,7 +492,11 @@ impl Feed {
     }
 
     fn is_full(&self) -> bool {
-        self.chunks.iter().map(|chunk| chunk.rows.byte_count()).sum::<usize>() >= PAGE_BYTES
+        count_bytes(&self.chunks) >= PAGE_BYTES
+    }
+
+    fn lacks_memory(&self) -> bool {
+        self.discarded_timestamp.is_some() && self.reserved.is_none()
     }
 }
 
@@ -481,6 +510,8 @@ struct Merger {
     next_poll_at: Instant,
     /// The `upper` of the previous batch.
     upper: Timestamp,
+    /// `None` if the listen has no pool.
+    memory: Option<ListenMemory>,
     sender: mpsc::Sender<Result<ListenBatch>>,
 }
 
@@ -504,6 +535,36 @@ impl Merger {
         }
     }
 
+    /// Delivers the contents of `targets` one page at a time, each within `memory`.
+    async fn deliver_pages(
+        &mut self,
+        memory: &ListenMemory,
+        targets: &[ReadTarget],
+        timestamp: Timestamp,
+        options: QueryOptions,
+    ) -> Result<()> {
+        let client = self.client.with_timeout(Duration::MAX);
+        let mut pagers = Pager::partition_targets(targets, None, options)?;
+        while let Some(pager) = pagers.pop() {
+            let reserved = loop {
+                match memory.try_reserve_page(true) {
+                    Some(reserved) => break reserved,
+                    None => memory.wait_for_own_page().await,
+                }
+            };
+            let advance = || pager.clone().advance(&client, timestamp, client.get_deadline());
+            let (mut updates, remaining) = crate::backoff::retry_transient(advance).await?;
+            pagers.extend(remaining.into_iter().filter(|it| !it.is_complete_through(timestamp)));
+            reserved.attach_to(&mut updates);
+            let upper = if pagers.is_empty() { timestamp.next() } else { Timestamp::MIN };
+            if pagers.is_empty() || !updates.is_empty() {
+                let batch = ListenBatch { updates, upper };
+                self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
+            }
+        }
+        Ok(())
+    }
+
     async fn deliver_all(
         &mut self,
         targets: &[ReadTarget],
@@ -516,12 +577,27 @@ impl Merger {
                 let client = self.client.clone();
                 let sources = list_sources(&list_collections(targets));
                 let may_wait_in_vain = time == ReadTime::Latest && !sources.is_empty();
+                let memory = self.memory.clone();
+                let guard = memory.as_ref().and_then(|it| it.try_reserve_scan(self.feeds.len()));
+                // Without memory for all first pages, a scan of no key checks and awaits the timestamp.
+                let memory = memory.filter(|_| guard.is_none());
+                let clear_range =
+                    |it: &ReadTarget| ReadTarget { range: KeyRange::new("", ""), ..it.clone() };
+                let empty_targets =
+                    memory.as_ref().map(|_| Vec::from_iter(targets.iter().map(clear_range)));
+                let scanned = empty_targets.as_deref().unwrap_or(targets);
                 let scan = tokio::select! {
                     biased;
-                    scan = self.start_snapshot(targets, start_timestamp, options) => scan?,
+                    scan = self.start_snapshot(scanned, start_timestamp, options) => scan?,
                     error = wait_for_offsets(&client, &sources), if may_wait_in_vain => return Err(error),
                 };
-                deliver_snapshot(scan, &self.sender).await?;
+                match memory {
+                    Some(memory) => {
+                        Box::pin(self.deliver_pages(&memory, targets, start_timestamp, options))
+                            .await?
+                    }
+                    None => deliver_snapshot(scan, &self.sender).await?,
+                }
             }
             ListenStart::After(Timestamp::MIN) => {
                 let mut scan = self.start_snapshot(targets, start_timestamp, options).await?;
@@ -539,7 +615,7 @@ impl Merger {
                 self.ensure_request(index);
             }
             if let Some(batch) = batch {
-                self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
+                self.send_batch(batch).await?;
                 continue;
             }
             let is_reached = |feed: &Feed| feed.get_upper() <= self.upper;
@@ -548,20 +624,66 @@ impl Merger {
             {
                 return Err(error);
             }
-            let response = std::future::poll_fn(|context| {
-                let mut feeds = self.feeds.iter_mut().enumerate();
-                let ready = feeds.find_map(|(index, feed)| match feed.poll_response(context) {
-                    Poll::Ready(result) => Some((index, result)),
-                    Poll::Pending => None,
-                });
-                ready.map_or(Poll::Pending, Poll::Ready)
-            });
+            let needs_page = self.feeds.iter().any(|it| it.lacks_memory() && is_reached(it));
+            let own_page =
+                self.memory.as_ref().filter(|_| needs_page).map(|it| it.wait_for_own_page());
             tokio::select! {
                 biased;
-                (index, result) = response => result.map_or(Ok(()), |it| self.handle_result(index, it))?,
+                (index, result) = receive_response(&mut self.feeds) => {
+                    result.map_or(Ok(()), |it| self.handle_result(index, it))?
+                }
                 Ok(()) = self.controls.changed() => {}
+                Some(()) = OptionFuture::from(own_page) => {}
             }
         }
+    }
+
+    /// With a pool, it takes the responses that arrive meanwhile, so that no page stays uncounted.
+    async fn send_batch(&mut self, batch: ListenBatch) -> Result<()> {
+        let (sender, mut result) = (self.sender.clone(), Ok(()));
+        loop {
+            let is_receiving = self.memory.is_some() && result.is_ok();
+            tokio::select! {
+                biased;
+                permit = sender.reserve() => {
+                    permit.map_err(|_| build_stopped_error())?.send(Ok(batch));
+                    return result;
+                }
+                (index, response) = receive_response(&mut self.feeds), if is_receiving => match response {
+                    Some(response) => result = self.handle_result(index, response),
+                    None => self.feeds[index].pushed = None,
+                },
+            }
+        }
+    }
+
+    /// Returns the highest timestamp whose updates of feed `index` need no further page of another.
+    fn find_last_due(&self, index: usize) -> Timestamp {
+        let others = self.feeds.iter().enumerate().filter(|(other, _)| *other != index);
+        others.map(|(_, feed)| feed.get_upper()).min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Adds the part of `page` for which the listen has memory to feed `index`.
+    fn add_page(&mut self, index: usize, mut page: ReadPage) {
+        let reserved = self.feeds[index].reserved.take();
+        let end = self.memory.as_ref().and_then(|memory| {
+            let context = PageContext {
+                last_due: self.find_last_due(index),
+                buffered_bytes: count_bytes(&self.feeds[index].chunks),
+                partition_count: self.feeds.len(),
+                reserved,
+            };
+            memory.admit_page(&mut page.chunks, context)
+        });
+        let feed = &mut self.feeds[index];
+        feed.discarded_timestamp = end;
+        feed.chunks.extend(match end {
+            None => feed.pager.apply_page(page),
+            Some(end) => {
+                feed.pushed = None;
+                feed.pager.apply_page_below(page, end)
+            }
+        });
     }
 
     fn handle_result(&mut self, index: usize, result: Result<Option<ReadPage>>) -> Result<()> {
@@ -573,7 +695,7 @@ impl Merger {
                     feed.pushed = PushedPolls::start_after(&page);
                 }
                 feed.backoff = None;
-                feed.chunks.extend(feed.pager.apply_page(page));
+                self.add_page(index, page);
             }
             Ok(None) => {
                 feed.backoff.get_or_insert_default();
@@ -622,6 +744,9 @@ impl Merger {
                 feed.chunks.get(feed.chunks.partition_point(|chunk| chunk.timestamp < upper))?;
             Some((first.timestamp, feed.chunks.back()?.timestamp))
         });
+        // A feed with discarded updates at `upper` itself is complete below them.
+        let discarded = self.feeds.iter().filter_map(|feed| feed.discarded_timestamp);
+        let ranges = ranges.chain(discarded.filter(|it| *it > upper).map(|it| (it, it)));
         let required = self.controls.borrow().required_timestamp;
         let ranges = ranges.chain((required >= upper).then_some((required, required)));
         ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
@@ -652,8 +777,12 @@ impl Merger {
             return;
         }
         let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
+        if let Some(memory) = self.memory.as_ref().filter(|_| self.feeds[index].lacks_memory()) {
+            let is_due = self.feeds[index].get_upper() <= self.upper;
+            self.feeds[index].reserved = memory.try_reserve_page(is_due);
+        }
         let feed = &mut self.feeds[index];
-        let is_paused = feed.is_full() || feed.error.is_some();
+        let is_paused = feed.is_full() || feed.error.is_some() || feed.lacks_memory();
         let is_replaceable = |request: &PendingRequest| match request.kind {
             RequestKind::Read => false,
             RequestKind::LongPoll => blocked.is_some(),
@@ -708,6 +837,19 @@ impl Merger {
         let kind = if is_long_poll { RequestKind::LongPoll } else { RequestKind::Read };
         feed.request = Some(PendingRequest { kind, page: page.boxed() });
     }
+}
+
+/// Returns the index of a feed, with the result of its [`Feed::poll_response`].
+async fn receive_response(feeds: &mut [Feed]) -> (usize, Option<Result<Option<ReadPage>>>) {
+    std::future::poll_fn(|context| {
+        let mut feeds = feeds.iter_mut().enumerate();
+        let ready = feeds.find_map(|(index, feed)| match feed.poll_response(context) {
+            Poll::Ready(result) => Some((index, result)),
+            Poll::Pending => None,
+        });
+        ready.map_or(Poll::Pending, Poll::Ready)
+    })
+    .await
 }
 
 /// Returns `Invalid` once one of `sources` has offsets, which never reach the latest time.

@@ -1,5 +1,6 @@
 //! Reads of several collections at one timestamp. A read is exact or refused.
 
+mod buffer_pool;
 mod history;
 mod listen;
 mod pager;
@@ -18,6 +19,7 @@ use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::buffer_pool::BufferPool;
 pub(crate) use self::history::HandleHistory;
 pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
 use self::pager::Pager;

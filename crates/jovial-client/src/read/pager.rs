@@ -135,6 +135,16 @@ impl Pager {
         chunks
     }
 
+    /// Like [`Self::apply_page`] for the updates below `end`, which is the timestamp of one of the chunks.
+    pub fn apply_page_below(&mut self, mut page: ReadPage, end: Timestamp) -> Vec<ReadChunk> {
+        // A part of `end` may have been fetched, so the position within it stays.
+        if self.is_complete_through(end.previous()) {
+            return Vec::new();
+        }
+        page.chunks.retain(|chunk| chunk.timestamp < end);
+        self.apply_page(ReadPage { timestamp: end.previous(), next: None, ..page })
+    }
+
     /// Returns the timestamp and the chunks of the next page, or `None` if a target has moved.
     pub async fn fetch_page(
         &mut self,

@@ -10,10 +10,14 @@
 //! An output stays until it is appended, which takes any time under a write rate. So a tenant whose
 //! outputs have 1/8 of that memory is *backlogged*: its dataflows do not become first, and other
 //! tenants' pass them. A batch within an account's equal part of the shared 1/16 is exempt.
+//!
+//! A first dataflow can still find no room beside delayed outputs. If other tenants wait behind it, it
+//! restarts, and its tenant is backlogged until one of the larger of those outputs has been appended.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use jovial_types::{Error, ErrorKind, Result};
 use parking_lot::{Condvar, Mutex};
@@ -23,6 +27,12 @@ const RESERVATION_UNIT_BYTES: usize = 4 << 10;
 /// The most that an append takes for copies of its output: the rows of a request, its chunks and
 /// their frames, in buffers that double. The caller leaves room for one append outside the budget.
 const MAX_APPEND_BUFFER_BYTES: usize = 16 << 20;
+/// A dataflow checks the heap each time that it has grown by this much.
+const HEAP_CHECK_BYTES: usize = 256 << 10;
+/// A first dataflow restarts after it has waited for two of these, and one more for each
+/// `REBUILD_BYTES_PER_INTERVAL` of its state. So a restart takes about as long as the wait before it.
+const WAIT_INTERVAL: Duration = Duration::from_secs(1);
+const REBUILD_BYTES_PER_INTERVAL: usize = 16 << 20;
 
 /// Returns the memory of an entry in a half-full B-tree node, with buffers of `payload_bytes`.
 pub(crate) fn estimate_entry_bytes(payload_bytes: usize) -> usize {
@@ -35,6 +45,7 @@ pub struct MemoryBudget {
     ledger: Mutex<Ledger>,
     /// Signals that memory was released, or that the queue has advanced.
     released: Condvar,
+    has_heap_room: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -49,6 +60,11 @@ struct Ledger {
     tenants: BTreeMap<Arc<str>, TenantUsage>,
     /// What the appends of all outputs may take. It delays dataflows, but never fails one.
     append_buffer_bytes: usize,
+    last_output_id: u64,
+    /// The sizes of the outputs that are not empty, by id.
+    outputs: BTreeMap<u64, usize>,
+    /// For each tenant whose dataflow has restarted for other tenants, the outputs of which it awaits one.
+    awaited_outputs: BTreeMap<Arc<str>, Vec<u64>>,
 }
 
 #[derive(Default, PartialEq)]
@@ -78,7 +94,21 @@ impl Ledger {
     /// `tenant` must have an account. The only tenant of a budget is never backlogged.
     fn is_backlogged(&self, tenant: &str, limit_bytes: usize) -> bool {
         self.tenants.len() > 1
-            && self.tenants[tenant].output_bytes > (limit_bytes - self.total.state_bytes) / 8
+            && (self.tenants[tenant].output_bytes > (limit_bytes - self.total.state_bytes) / 8
+                || self.awaited_outputs.contains_key(tenant))
+    }
+
+    /// Makes `tenant` backlogged, and returns `true`, if its first dataflow waits for outputs while
+    /// another tenant's could take its place.
+    fn yield_to_other_tenant(&mut self, tenant: &Arc<str>, limit_bytes: usize) -> bool {
+        let mut others = self.queue.iter().filter(|(_, other)| other != tenant);
+        if self.outputs.is_empty() || others.all(|(_, it)| self.is_backlogged(it, limit_bytes)) {
+            return false;
+        }
+        let mean_bytes = self.outputs.values().sum::<usize>() / self.outputs.len();
+        let large = self.outputs.iter().filter(|(_, bytes)| **bytes >= mean_bytes);
+        self.awaited_outputs.insert(Arc::clone(tenant), large.map(|(id, _)| *id).collect());
+        true
     }
 
     /// Returns whether it has set `first_account_id`, which lasts until that account leaves the queue.
@@ -102,13 +132,21 @@ impl Ledger {
 impl MemoryBudget {
     /// Creates a budget of `limit_bytes`, for the dataflows' state, pending input and output.
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, ledger: Mutex::default(), released: Condvar::new() }
+        let has_heap_room = Box::new(|| true);
+        Self { limit_bytes, ledger: Mutex::default(), released: Condvar::new(), has_heap_room }
+    }
+
+    /// Has a dataflow that grows fail with `overloaded` while `has_room` returns `false`. Its restart
+    /// frees the rows that have fragmented the heap, whose free blocks the budget counts as available.
+    pub fn with_heap_check(self, has_room: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { has_heap_room: Box::new(has_room), ..self }
     }
 }
 
 /// The memory of an output, which no longer belongs to an account. Dropping it returns it to the budget.
 pub(crate) struct Reservation {
     budget: Arc<MemoryBudget>,
+    id: u64,
     tenant: Arc<str>,
     byte_count: usize,
     append_buffer_bytes: usize,
@@ -120,6 +158,8 @@ impl Drop for Reservation {
         ledger.total.reserved_bytes -= self.byte_count;
         ledger.append_buffer_bytes -= self.append_buffer_bytes;
         ledger.update_tenant(&self.tenant, |it| it.output_bytes -= self.byte_count);
+        ledger.outputs.remove(&self.id);
+        ledger.awaited_outputs.retain(|_, ids| !ids.contains(&self.id));
         self.budget.released.notify_all();
     }
 }
@@ -136,6 +176,8 @@ pub(crate) struct MemoryAccount {
     /// At most the reserved bytes.
     used_bytes: Cell<usize>,
     usage: Cell<Usage>,
+    /// The lowest `used_bytes` since the latest check of the heap.
+    checked_bytes: Cell<usize>,
     pub is_running: bool,
 }
 
@@ -148,18 +190,30 @@ impl MemoryAccount {
             ledger.last_account_id += 1;
             ledger.last_account_id
         };
-        Self { budget, id, tenant, used_bytes: 0.into(), usage: Cell::default(), is_running: false }
+        let (used_bytes, usage, checked_bytes) = Default::default();
+        Self { budget, id, tenant, used_bytes, usage, checked_bytes, is_running: false }
     }
 
     /// Blocks while the temporary memory of other dataflows leaves no room for `byte_count`.
     ///
     /// Fails with `invalid` if the dataflow does not fit. Fails with `overloaded` if it needs memory
-    /// of those that wait for it, which they took before the state of others grew.
+    /// of those that wait for it, which they took before the state of others grew, if it delays other
+    /// tenants while it waits for outputs, or if the heap has no room.
     pub fn acquire_bytes(&self, byte_count: usize) -> Result<()> {
         let used_bytes = self.used_bytes.get() + byte_count;
         if used_bytes > self.usage.get().reserved_bytes {
             self.extend_reservation(used_bytes.next_multiple_of(RESERVATION_UNIT_BYTES))
                 .inspect_err(|_| self.mark_discarded())?;
+        }
+        if used_bytes > self.checked_bytes.get() + HEAP_CHECK_BYTES {
+            self.checked_bytes.set(used_bytes);
+            if !(self.budget.has_heap_room)() {
+                self.mark_discarded();
+                let message = format!(
+                    "the view restarts because its worker's heap is full or fragmented: view_bytes={used_bytes}"
+                );
+                return Err(Error::new(ErrorKind::Overloaded, message));
+            }
         }
         self.used_bytes.set(used_bytes);
         Ok(())
@@ -170,7 +224,8 @@ impl MemoryAccount {
         let added_bytes = reserved_bytes - usage.reserved_bytes;
         let temporary_bytes = reserved_bytes - usage.state_bytes;
         let headroom = reserved_bytes.min(limit_bytes / 16) * if self.is_running { 1 } else { 2 };
-        let mut ledger = self.budget.ledger.lock();
+        let interval_limit = 2 + usage.state_bytes / REBUILD_BYTES_PER_INTERVAL;
+        let (mut ledger, mut first_since) = (self.budget.ledger.lock(), None);
         loop {
             if ledger.select_first_account(limit_bytes) {
                 self.budget.released.notify_all();
@@ -213,7 +268,18 @@ impl MemoryAccount {
                 ledger.replace_usage(&self.usage, Usage { reserved_bytes, shared_bytes, ..usage });
                 return Ok(());
             }
-            if ledger.queue.iter().any(|(id, _)| *id == self.id) {
+            if is_first {
+                let wait_time = first_since.get_or_insert_with(Instant::now).elapsed();
+                if wait_time >= WAIT_INTERVAL * interval_limit as u32
+                    && ledger.yield_to_other_tenant(&self.tenant, limit_bytes)
+                {
+                    return describe_failure(
+                        ErrorKind::Overloaded,
+                        "restarts to give other tenants",
+                    );
+                }
+                self.budget.released.wait_for(&mut ledger, WAIT_INTERVAL);
+            } else if ledger.queue.iter().any(|(id, _)| *id == self.id) {
                 self.budget.released.wait(&mut ledger);
             } else {
                 ledger.queue.push_back((self.id, Arc::clone(&self.tenant)));
@@ -224,6 +290,7 @@ impl MemoryAccount {
     /// The bytes stay reserved until [`Self::complete_batch`].
     pub fn release_bytes(&self, byte_count: usize) {
         self.used_bytes.set(self.used_bytes.get() - byte_count);
+        self.checked_bytes.set(self.checked_bytes.get().min(self.used_bytes.get()));
     }
 
     /// Takes the `byte_count` that an output has acquired out of the account, so that they can
@@ -241,7 +308,10 @@ impl MemoryAccount {
         let append_buffer_bytes = MAX_APPEND_BUFFER_BYTES.min(2 * byte_count);
         ledger.append_buffer_bytes += append_buffer_bytes;
         let (budget, tenant) = (Arc::clone(&self.budget), Arc::clone(&self.tenant));
-        Reservation { budget, tenant, byte_count, append_buffer_bytes }
+        ledger.last_output_id += 1;
+        let id = ledger.last_output_id;
+        ledger.outputs.extend((byte_count > 0).then_some((id, byte_count)));
+        Reservation { budget, id, tenant, byte_count, append_buffer_bytes }
     }
 
     /// Declares the acquired bytes to be state, and returns the rest of the reservation.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
-use jovial_types::{Row, Rows, Timestamp};
+use jovial_types::{ErrorKind, Row, Rows, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -428,18 +428,52 @@ fn count_append_buffers_of_undropped_outputs() {
     outputs.recv_timeout(timeout).unwrap();
 }
 
-/// A known issue: the first of the queue keeps its position while it waits for stalled outputs.
 #[test]
-#[should_panic(expected = "the small batch waits for other tenants")]
 fn pass_first_dataflow_that_waits_for_outputs_of_other_tenants() {
     let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
     let (sender, outputs) = std::sync::mpsc::channel();
     spawn_union(&budget, "throttled", 2500, &sender);
-    let _stalled_output = outputs.recv().unwrap();
+    let stalled_output = outputs.recv().unwrap();
     // Its pending input makes it first, and the rest of its batch does not fit beside that output.
     let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
     insert_keys(&mut large, 0, 0..500);
-    std::thread::spawn(move || insert_keys(&mut large, 0, 500..3000));
+    let large = std::thread::spawn(move || {
+        insert_keys(&mut large, 0, 500..3000);
+        large.check_insertions()
+    });
     spawn_union(&budget, "quiet", 300, &sender);
-    outputs.recv_timeout(Duration::from_secs(3)).expect("the small batch waits for other tenants");
+    let timeout = Duration::from_secs(60);
+    outputs.recv_timeout(timeout).expect("the small batch waits for other tenants");
+    assert_eq!(large.join().unwrap().unwrap_err().kind, ErrorKind::Overloaded);
+
+    // The restarted dataflow waits for the output, behind the other tenants.
+    spawn_union(&budget, "large", 3000, &sender);
+    spawn_union(&budget, "quiet", 300, &sender);
+    let count_rows = |output: Vec<(_, Rows)>| output.iter().flat_map(|it| it.1.iter()).count();
+    assert_eq!(count_rows(outputs.recv_timeout(timeout).unwrap()), 300);
+    drop(stalled_output);
+    assert_eq!(count_rows(outputs.recv_timeout(timeout).unwrap()), 3000);
+}
+
+/// A known issue: an output keeps its memory for as long as its append waits.
+#[test]
+#[should_panic(expected = "the batch waits for other tenants' outputs")]
+fn complete_batch_that_does_not_fit_beside_outputs_of_other_tenants() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    spawn_union(&budget, "throttled", 2500, &sender);
+    let _stalled_output = outputs.recv().unwrap();
+    spawn_union(&budget, "large", 3000, &sender);
+    let result = outputs.recv_timeout(Duration::from_secs(3));
+    result.expect("the batch waits for other tenants' outputs");
+}
+
+#[test]
+fn restart_only_growing_dataflow_while_heap_has_no_room() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES).with_heap_check(|| false));
+    let mut dataflow = OperatorDataflow::with_budget(Operator::Join, 2, budget);
+    for timestamp in 0..100 {
+        apply_keys(&mut dataflow, timestamp, 0..10, [1, -1][timestamp as usize % 2]).unwrap();
+    }
+    assert_eq!(apply_keys(&mut dataflow, 100, 0..500, 1).unwrap_err().kind, ErrorKind::Overloaded);
 }

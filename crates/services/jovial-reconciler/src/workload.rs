@@ -27,6 +27,12 @@ pub trait Workload: Send + Sync + 'static {
         None
     }
 
+    /// Returns the memory for the input pages that all views of a worker fetch ahead, or `None` for no
+    /// limit. Beyond it, each view has one page, and a dataflow must not keep the [`Rows`] that it gets.
+    fn get_input_buffer_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Runs `task`, which builds and drives one dataflow. By default it gets a thread of its own.
     fn spawn_dataflow(&self, task: DataflowTask) -> io::Result<()> {
         let mut thread = std::thread::Builder::new().name("dataflow".into());

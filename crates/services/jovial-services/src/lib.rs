@@ -10,7 +10,7 @@ pub use jovial_reconciler::*;
 pub use jovial_session::{SessionOptions, TraceExporter, register_session_metrics, run_session};
 
 static MEMORY_BUDGET: LazyLock<Arc<MemoryBudget>> =
-    LazyLock::new(|| Arc::new(MemoryBudget::new(memory_limit::read_budget_bytes())));
+    LazyLock::new(|| Arc::new(memory_limit::create_budget()));
 
 /// No operator is recursive.
 const STACK_BYTES: usize = 256 << 10;
@@ -43,6 +43,10 @@ impl Workload for OperatorWorkload {
 
     fn get_stack_bytes(&self) -> Option<usize> {
         Some(STACK_BYTES)
+    }
+
+    fn get_input_buffer_bytes(&self) -> Option<usize> {
+        Some(memory_limit::read_input_buffer_bytes())
     }
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use jovial_client::{
-    Client, Collection, CollectionKind, Error, ErrorKind, FrontierOptions, HoldMode, Lease, Listen,
-    ListenBatch, ListenOptions, ListenStart, ReadHold, ReadTarget, ReadTime, Result, Timestamp,
+    BufferPool, Client, Collection, CollectionKind, Error, ErrorKind, FrontierOptions, HoldMode,
+    Lease, Listen, ListenBatch, ListenOptions, ListenStart, ReadHold, ReadTarget, ReadTime, Result,
+    Timestamp,
 };
 use tokio::time::Instant;
 
@@ -52,6 +53,7 @@ impl ViewInputs {
         collections: &[Collection],
         timestamp: Option<Timestamp>,
         output: &Collection,
+        pool: Option<BufferPool>,
     ) -> Result<Self> {
         let (snapshot_timestamp, hold) = match timestamp {
             Some(timestamp) => (timestamp, hold_inputs(lease, collections, timestamp).await?),
@@ -72,7 +74,7 @@ impl ViewInputs {
         Ok(Self {
             sources: collections.iter().filter(may_lag).cloned().collect(),
             passed_timestamp: None,
-            listen: lease.listen_with(&targets, start, options).await?,
+            listen: lease.listen_with_pool(&targets, start, options, pool).await?,
             client: lease.client().clone(),
             awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
             snapshot_timestamp,

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_client::{Client, Epoch, Lease, LeaseState, Membership, OwnerKind, Result};
+use jovial_client::{BufferPool, Client, Epoch, Lease, LeaseState, Membership, OwnerKind, Result};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -53,7 +53,9 @@ pub async fn run_worker(
     let workload = &workload;
     let serve = |lease: Lease| async move {
         let mut highest_epoch = Epoch::default();
-        let mut tasks = ViewTasks::default();
+        let input_buffers = workload.get_input_buffer_bytes().map(BufferPool::new);
+        let shared = SharedResources { input_buffers, ..SharedResources::default() };
+        let mut tasks = ViewTasks { shared, ..ViewTasks::default() };
         let (reporter, task_count) = (tasks.reporter.clone(), watch::Sender::new(0));
         let follow = follow_table(&lease, table_name, |mut assignments| {
             refuse_old_epochs(&mut assignments, &mut highest_epoch);
@@ -108,14 +110,21 @@ fn refuse_old_epochs(assignments: &mut Vec<Assignment>, highest_epoch: &mut Epoc
     }
 }
 
+/// What the views of a worker share.
+#[derive(Clone, Default)]
+struct SharedResources {
+    retraction_slots: RetractionSlots,
+    observer: ClusterObserver,
+    input_buffers: Option<BufferPool>,
+}
+
 #[derive(Default)]
 struct ViewTasks {
     /// The task of each definition that is assigned to this worker.
     tasks: BTreeMap<DefinitionId, AbortOnDropHandle<()>>,
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
-    retraction_slots: RetractionSlots,
-    observer: ClusterObserver,
+    shared: SharedResources,
     reporter: Reporter,
 }
 
@@ -132,17 +141,10 @@ impl ViewTasks {
             let id = assignment.view.get_id();
             let task = previous.remove(&id).unwrap_or_else(|| {
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
-                let (slots, observer) = (self.retraction_slots.clone(), self.observer.clone());
+                let shared = self.shared.clone();
                 let (view, reporter) = (assignment.view, self.reporter.add_view(id));
-                let task = view::maintain_view(
-                    lease.clone(),
-                    workload,
-                    view,
-                    token,
-                    slots,
-                    observer,
-                    reporter,
-                );
+                let task =
+                    view::maintain_view(lease.clone(), workload, view, token, shared, reporter);
                 AbortOnDropHandle::new(tokio::spawn(task))
             });
             self.tasks.insert(id, task);

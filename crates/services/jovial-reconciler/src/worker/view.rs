@@ -24,15 +24,14 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tracing::Instrument;
 
+use super::SharedResources;
 use super::computation::Computation;
 use super::dataflow_thread::{DataflowThread, is_panic};
 use super::gaps::GapBacklog;
 use super::inputs::{MAX_BATCH_INTERVAL, PROGRESS_INTERVAL, ViewInputs};
-use super::observer::ClusterObserver;
 use super::output::{ViewOutput, has_contents};
 use super::peers::{Purpose, may_open_writer};
 use super::reporter::ReplicaReporter;
-use super::retraction_slots::RetractionSlots;
 use super::split_points::SplitPoints;
 use super::takeover::Takeover;
 use crate::catalog::{check_inputs, select_live_ids};
@@ -63,8 +62,7 @@ struct ViewTask {
     resumptions: TaskTracker,
     /// Taken by the first run.
     resumption_token: Option<TaskTrackerToken>,
-    retraction_slots: RetractionSlots,
-    observer: ClusterObserver,
+    shared: SharedResources,
     reporter: ReplicaReporter,
     /// When the dataflow last panicked, until the view is computed beyond that time.
     panicked_at: Option<Timestamp>,
@@ -76,8 +74,7 @@ pub(super) async fn maintain_view(
     workload: Arc<dyn Workload>,
     view: ViewDefinition,
     resumption_token: TaskTrackerToken,
-    retraction_slots: RetractionSlots,
-    observer: ClusterObserver,
+    shared: SharedResources,
     reporter: ReplicaReporter,
 ) {
     let span = tracing::info_span!("view", name = view.output.name);
@@ -91,8 +88,7 @@ pub(super) async fn maintain_view(
         split_points: SplitPoints::default(),
         resumptions: resumption_token.task_tracker().clone(),
         resumption_token: Some(resumption_token),
-        retraction_slots,
-        observer,
+        shared,
         reporter,
         panicked_at: None,
     };
@@ -189,8 +185,14 @@ impl ViewTask {
         let client = self.lease.client();
         let source = resolve_output(client, view).await?;
         let description = client.describe_collection(&source).await?;
-        if !may_open_writer(&self.lease, &self.observer, view, &description, Purpose::RefuseReads)
-            .await?
+        if !may_open_writer(
+            &self.lease,
+            &self.shared.observer,
+            view,
+            &description,
+            Purpose::RefuseReads,
+        )
+        .await?
         {
             tracing::info!("leaving the view to another replica");
             return Ok(());
@@ -199,7 +201,7 @@ impl ViewTask {
         let writer = self.lease.open_writer_if(&source, generation).await?;
         // A successor may have appended under `generation` since the description.
         check_definition(client, view, client.describe_collection(&source).await?.revision).await?;
-        let mut output = ViewOutput::new(&self.lease, writer, &self.retraction_slots);
+        let mut output = ViewOutput::new(&self.lease, writer, &self.shared.retraction_slots);
         loop {
             let present = client.get_timestamp().await?;
             output.skip_through(present).await?;
@@ -229,8 +231,14 @@ impl ViewTask {
             // The wait for a replacement's inputs has no bound.
             resumption_token = None;
             // This fails if the definition has ended or failed.
-            may_open_writer(&self.lease, &self.observer, view, &description, Purpose::Continue)
-                .await?;
+            may_open_writer(
+                &self.lease,
+                &self.shared.observer,
+                view,
+                &description,
+                Purpose::Continue,
+            )
+            .await?;
             // The difference from the other definition starts at the snapshot's timestamp.
             let sinces = [(source.clone(), initial_upper.previous())];
             output_hold = Some(self.lease.acquire_holds(&sinces, HoldMode::Skippable).await?);
@@ -264,7 +272,8 @@ impl ViewTask {
         }
         let dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
         let timestamp = (!self.is_recomputing).then_some(first_timestamp);
-        let inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
+        let pool = self.shared.input_buffers.clone();
+        let inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source, pool).await?;
         let mut computation = Computation::hydrate(dataflow, inputs).await?;
         drop(resumption_token);
 
@@ -273,8 +282,8 @@ impl ViewTask {
             view,
             source: &source,
             initial: &description,
-            retraction_slots: &self.retraction_slots,
-            observer: &self.observer,
+            retraction_slots: &self.shared.retraction_slots,
+            observer: &self.shared.observer,
             reporter: &self.reporter,
         };
         let mut output = takeover.open_output(&mut computation).await?;
