@@ -4,8 +4,6 @@ import itertools
 import signal
 import time
 
-import pytest
-
 from cluster import poll_until, require_condition
 from links import start_store_with_links
 
@@ -28,10 +26,6 @@ def is_readable(cluster, table):
     return cluster.run_command("read", table, "--timeout", "3s").is_ok
 
 
-@pytest.mark.known_issue(
-    "a drain keeps choosing a node that the leader cannot reach, which depends on the leaders",
-    strict=False,
-)
 def test_finish_drain_beside_cut_link(cluster, is_control):
     """Nodes 0 and 3 are in different cells, and nodes 4 and 5 could take each replica of node 2."""
     (link,) = start_store_with_links(cluster, 6, [(0, 3)]).values()
@@ -48,10 +42,6 @@ def test_finish_drain_beside_cut_link(cluster, is_control):
     assert poll_until(is_drained, 30, 2)
 
 
-@pytest.mark.known_issue(
-    "`safe-to-stop` ignores a cut link between two followers, if neither leads a shared partition",
-    strict=False,
-)
 def test_refuse_stop_that_leaves_two_disconnected_voters(cluster, is_control):
     links = start_store_with_links(cluster, 5, itertools.combinations(range(5), 2))
     tables = create_tables(cluster, 5)
@@ -70,10 +60,6 @@ def test_refuse_stop_that_leaves_two_disconnected_voters(cluster, is_control):
     assert poll_until(lambda: is_readable(cluster, table), 15)
 
 
-@pytest.mark.known_issue(
-    "`status` needs only a leader and a majority, which load can take from another group",
-    strict=False,
-)
 def test_report_disconnected_cell_as_unavailable(cluster, is_control):
     cell = {6, 7, 8}
     links = start_store_with_links(cluster, 9, itertools.product(cell, range(6)))

@@ -66,6 +66,25 @@ fn keep_serving_after_hangup_and_failed_log_writes() {
 }
 
 #[test]
+fn record_the_zone_of_a_restarted_node() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::new().unwrap());
+    let address = port.get_address();
+    let start_node = |zone| {
+        let node =
+            Running::spawn(create_store_command(directory.path(), &address, &["--zone", zone]));
+        wait_until("the node to listen", || TcpStream::connect(&address).is_ok());
+        node
+    };
+    let run = |command| run_command(create_command(&[command, "--store", &address]), "");
+    let mut node = start_node("a");
+    run("init").expect_success();
+    node.send_signal(Signal::SIGTERM);
+    node.wait_for_exit();
+    let _node = start_node("b");
+    wait_until("the new zone", || run("status").expect_success()[0]["nodes"][0]["zone"] == "b");
+}
+
+#[test]
 fn refuse_bad_settings() {
     let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::new().unwrap());
     let config = directory.path().join("jovial.toml");

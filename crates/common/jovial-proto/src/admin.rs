@@ -207,6 +207,8 @@ pub struct NodeStatus {
     pub has_listed_replicas: bool,
     /// It outlives the data directory, so a blank node may have one of an earlier cluster.
     pub timeline_sample: Option<TimelineSample>,
+    /// No majority of the timeline's replicas has answered it for 3 s, so its leaders serve nothing.
+    pub lacks_timeline: bool,
 }
 
 /// The last time that a process at one address has seen on a running timeline, since its machine started.
@@ -243,6 +245,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<NodeId>,
     /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,
+    /// The members that it has not reached on their direct link for a second.
+    pub disconnected_members: Vec<NodeId>,
 }
 
 impl ReplicaStatus {

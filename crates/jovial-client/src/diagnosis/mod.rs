@@ -3,6 +3,7 @@
 
 mod explain;
 mod holds;
+mod links;
 mod savepoints;
 mod status;
 mod top;
@@ -15,6 +16,7 @@ use serde::{Serialize, Serializer};
 
 pub use self::explain::{CURRENT_UPPER_LAG, Explanation, is_upper_in_gap};
 pub use self::holds::HoldReport;
+pub use self::links::CutLinks;
 pub use self::savepoints::SavepointReport;
 pub use self::status::{
     Availability, GroupReport, NodeReport, RoleReport, StatusReport, ViewReport,

@@ -12,7 +12,7 @@ use jovial_types::{Epoch, Error, ErrorKind, GroupId, NodeId, Result};
 use serde::Serialize;
 
 use super::{
-    HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values,
+    CutLinks, HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values,
     serialize_seconds,
 };
 use crate::{Client, OwnerKind, name_group};
@@ -34,7 +34,8 @@ const MAX_LISTED_ITEMS: usize = 5;
 pub enum Availability {
     /// Every group has a leader and all its voters.
     Healthy,
-    /// Every group has a leader and a majority, but a node is missing or unfit, or a voter is missing.
+    /// Every group has a leader and a majority, but a node is missing, unfit or cut off, a voter is
+    /// missing, or a link between two voters is cut.
     Degraded,
     /// At least one group serves nothing.
     Unavailable,
@@ -129,6 +130,10 @@ pub struct GroupReport {
     pub corrupt_voters: Vec<NodeId>,
     /// The other voters that answer, which are behind the leader or do not hear it.
     pub lagging_voters: Vec<NodeId>,
+    /// The pairs of voters that answer and do not reach each other.
+    pub cut_links: Vec<[NodeId; 2]>,
+    /// Its leader does not reach the timeline, and so can neither commit nor serve a latest read.
+    pub lacks_timeline: bool,
     /// The partition was rebuilt, and waits for the end of `jovial recover quorum`.
     pub is_suspended: bool,
     /// How many more voters can fail. `None` if the group is unavailable.
@@ -208,20 +213,22 @@ impl StatusReport {
         // `None` is below every number.
         let failures_survivable =
             groups.iter().map(|group| group.failures_survivable).min().flatten();
-        let is_complete = answers
-            .iter()
-            .all(|(_, status)| status.as_ref().is_ok_and(|it| it.unfit_reason.is_none()))
-            && groups.iter().all(|group| {
-                group.healthy_voters.len() == group.voters.len().max(group.target_voter_count)
-            });
+        let is_complete = answers.iter().all(|(_, status)| {
+            status.as_ref().is_ok_and(|it| it.unfit_reason.is_none() && !it.lacks_timeline)
+        }) && groups.iter().all(|group| {
+            group.healthy_voters.len() == group.voters.len().max(group.target_voter_count)
+                && group.cut_links.is_empty()
+        });
         let health = match failures_survivable {
             None => Availability::Unavailable,
             Some(_) if is_complete => Availability::Healthy,
             Some(_) => Availability::Degraded,
         };
         let mut attention = list_group_problems(&groups);
+        attention.extend(describe_cut_links(&groups));
         attention.extend(describe_refused_collections(answers));
         attention.extend(answers.iter().flat_map(list_node_problems));
+        attention.extend(describe_zone_majorities(&groups, answers));
         Self {
             health,
             available: failures_survivable.is_some(),
@@ -393,6 +400,7 @@ impl GroupReport {
         };
         let mut replicas: BTreeMap<NodeId, ReplicaStatus> =
             answers.iter().filter_map(find_replica).collect();
+        let cut_links = CutLinks::from_replicas(replicas.iter().map(|(node, it)| (*node, it)));
         // A node with one stuck plane reports no replica, and one that only its peers reach reports
         // nothing. Either may still lead.
         let reports_nothing = |node| {
@@ -434,12 +442,15 @@ impl GroupReport {
                 leader.is_some() && (replica.is_catching_up() || replica.is_lagging)
             });
         let majority = voters.len() / 2 + 1;
-        let is_suspended = answers.iter().any(|(entry, status)| {
-            leader.is_some_and(|(node, _)| *node == entry.id)
-                && status.as_ref().is_ok_and(|it| it.suspended_partitions.contains(&id))
-        });
+        let leader_status = answers
+            .iter()
+            .find(|(entry, _)| leader.is_some_and(|(node, _)| *node == entry.id))
+            .and_then(|(_, status)| status.as_ref().ok());
+        let is_suspended = leader_status.is_some_and(|it| it.suspended_partitions.contains(&id));
+        let lacks_timeline = id.is_partition() && leader_status.is_some_and(|it| it.lacks_timeline);
         let is_serving = leader.is_some()
             && !is_suspended
+            && !lacks_timeline
             && !healthy_voters.is_empty()
             && healthy_voters.len() + corrupt_voters.len() >= majority;
         Self {
@@ -448,13 +459,15 @@ impl GroupReport {
             leader: leader.map(|(node, _)| *node),
             term: replicas.values().map(|replica| replica.term).max().unwrap_or(0),
             failures_survivable: is_serving
-                .then_some(healthy_voters.len().saturating_sub(majority)),
+                .then(|| cut_links.count_survivable_failures(&healthy_voters, majority)),
             voters: voters.clone(),
             target_voter_count: placement.replicas.len(),
             healthy_voters,
             recovering_voters,
             corrupt_voters,
             lagging_voters,
+            cut_links: cut_links.list_links(voters),
+            lacks_timeline,
             is_suspended,
         }
     }
@@ -488,6 +501,10 @@ impl GroupReport {
             Some(_) if !corrupt.is_empty() => {
                 format!("its data is corrupt on node {corrupt}, until that is repaired")
             }
+            None if self.lacks_timeline && has_majority => format!(
+                "unavailable, because node {} does not reach a majority of the timeline's replicas",
+                join_values(self.leader)
+            ),
             None if !lagging.is_empty() => {
                 format!("unavailable until node {lagging} has caught up")
             }
@@ -517,6 +534,38 @@ impl GroupReport {
     }
 }
 
+fn describe_cut_links(groups: &[GroupReport]) -> Option<String> {
+    let links = BTreeSet::from_iter(groups.iter().flat_map(|group| &group.cut_links));
+    let links =
+        Vec::from_iter(links.into_iter().map(|[first, second]| format!("{first}-{second}")));
+    (!links.is_empty())
+        .then(|| format!("these nodes answer, but do not reach each other: {}", join_values(links)))
+}
+
+/// Names the groups that the loss of one zone would stop, in a cluster with the zones to prevent that.
+fn describe_zone_majorities(groups: &[GroupReport], answers: &[NodeAnswer]) -> Option<String> {
+    let zones = BTreeMap::from_iter(answers.iter().map(|(entry, _)| (entry.id, &entry.zone)));
+    let active = answers.iter().filter(|(entry, _)| entry.state == NodeState::Active);
+    let zone_count = BTreeSet::from_iter(active.map(|(entry, _)| &entry.zone)).len();
+    let has_zone_majority = |group: &&GroupReport| {
+        let voter_zones = group.voters.iter().map(|voter| zones.get(voter));
+        let count_voters = |zone| voter_zones.clone().filter(|it| *it == zone).count();
+        group.voters.len() > 2
+            && voter_zones.clone().any(|zone| count_voters(zone) > group.voters.len() / 2)
+    };
+    let ids = Vec::from_iter(groups.iter().filter(has_zone_majority).map(|group| group.id));
+    (zone_count >= 3 && !ids.is_empty()).then(|| {
+        format!("{}: most voters are in one zone, whose loss would stop it", name_groups(ids))
+    })
+}
+
+fn name_groups(ids: Vec<GroupId>) -> String {
+    let (partitions, others): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| id.is_partition());
+    let partitions =
+        (!partitions.is_empty()).then(|| format!("partition {}", join_values(partitions)));
+    join_values(others.into_iter().map(name_group).chain(partitions))
+}
+
 fn describe_stuck_hold(hold: &HoldReport) -> String {
     let remedy = match hold.owner.as_ref().map(|owner| owner.kind) {
         Some(OwnerKind::Controller | OwnerKind::Worker) => {
@@ -539,11 +588,7 @@ fn list_group_problems(groups: &[GroupReport]) -> Vec<String> {
         }
     }
     let describe = |((_, problem), ids): ((Option<usize>, String), Vec<GroupId>)| {
-        let (partitions, others): (Vec<_>, Vec<_>) =
-            ids.into_iter().partition(|id| id.is_partition());
-        let partitions =
-            (!partitions.is_empty()).then(|| format!("partition {}", join_values(partitions)));
-        format!("{}: {problem}", join_values(others.into_iter().map(name_group).chain(partitions)))
+        format!("{}: {problem}", name_groups(ids))
     };
     groups_by_problem.into_iter().map(describe).collect()
 }
@@ -591,10 +636,14 @@ mod tests {
         Corrupt,
         CorruptLeader,
         Down,
+        /// A follower that does not reach the last replica.
+        Disconnected,
+        LeaderWithoutTimeline,
     }
 
     /// Reports on one partition, whose replica on node `i + 1` is `replicas[i]`.
     fn report_on(replicas: &[Replica]) -> StatusReport {
+        let last_node = NodeId(replicas.len() as u32);
         let (group, voters) =
             (GroupId(2), (1..).map(NodeId).take(replicas.len()).collect::<Vec<_>>());
         let build_answer = |(&id, &replica): (&NodeId, &Replica)| {
@@ -604,9 +653,14 @@ mod tests {
                 zone: String::new(),
                 state: NodeState::Active,
             };
+            let lacks_timeline = replica == Replica::LeaderWithoutTimeline;
             let (leader, is_recovering) = (
-                matches!(replica, Replica::Leader | Replica::SoleVoter | Replica::CorruptLeader)
-                    .then_some(id),
+                (lacks_timeline
+                    || matches!(
+                        replica,
+                        Replica::Leader | Replica::SoleVoter | Replica::CorruptLeader
+                    ))
+                .then_some(id),
                 replica == Replica::Recovering,
             );
             let is_lagging = replica == Replica::Lagging;
@@ -617,11 +671,14 @@ mod tests {
                 is_lagging,
                 is_corrupt: matches!(replica, Replica::Corrupt | Replica::CorruptLeader),
                 voters: Vec::from_iter((replica == Replica::SoleVoter).then_some(id)),
+                disconnected_members: Vec::from_iter(
+                    (replica == Replica::Disconnected).then_some(last_node),
+                ),
                 ..ReplicaStatus::default()
             }];
             match replica {
                 Replica::Down => (entry, Err(Error::new(ErrorKind::Unavailable, "refused"))),
-                _ => (entry, Ok(NodeStatus { replicas, ..NodeStatus::default() })),
+                _ => (entry, Ok(NodeStatus { replicas, lacks_timeline, ..NodeStatus::default() })),
             }
         };
         let answers: Vec<_> = voters.iter().zip(replicas).map(build_answer).collect();
@@ -642,6 +699,8 @@ mod tests {
             (&[Leader, Lagging, Down], Availability::Unavailable, None),
             (&[Leader, Corrupt, Corrupt], Availability::Degraded, Some(0)),
             (&[CorruptLeader, Corrupt, Corrupt], Availability::Unavailable, None),
+            (&[Leader, Disconnected, Follower], Availability::Degraded, Some(0)),
+            (&[LeaderWithoutTimeline, Follower, Follower], Availability::Unavailable, None),
             (&[Leader, Down, Down], Availability::Unavailable, None),
             (&[Follower, Follower, Follower], Availability::Unavailable, None),
         ] {
@@ -658,6 +717,26 @@ mod tests {
         let report = report_on(&[Replica::SoleVoter, Replica::Recovering, Replica::Recovering]);
         assert_eq!(report.health, Availability::Degraded);
         assert!(report.attention[0].contains("has 1 of 3 voters"), "{:?}", report.attention);
+    }
+
+    #[test]
+    fn name_cut_link_only_between_nodes_that_answer() {
+        let report = report_on(&[Replica::Leader, Replica::Disconnected, Replica::Follower]);
+        assert!(report.attention[1].ends_with("each other: 2-3"), "{:?}", report.attention);
+        let report = report_on(&[Replica::Leader, Replica::Disconnected, Replica::Down]);
+        assert!(report.groups[0].cut_links.is_empty());
+    }
+
+    #[test]
+    fn name_group_with_a_majority_in_one_of_three_zones() {
+        let groups = report_on(&[Replica::Leader, Replica::Follower, Replica::Follower]).groups;
+        for (zones, is_named) in [("aabc", true), ("abca", false), ("aabb", false)] {
+            let answers = Vec::from_iter((1..).zip(zones.chars()).map(|(id, zone)| {
+                let (id, zone, state) = (NodeId(id), zone.into(), NodeState::Active);
+                (NodeEntry { id, address: String::new(), zone, state }, Ok(NodeStatus::default()))
+            }));
+            assert_eq!(describe_zone_majorities(&groups, &answers).is_some(), is_named, "{zones}");
+        }
     }
 
     #[test]

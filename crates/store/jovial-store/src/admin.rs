@@ -22,6 +22,8 @@ use crate::write_pressure::describe_pressure;
 
 /// The status is reported without the replicas if a plane takes longer.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that no majority of the timeline's replicas has answered for this long is not ready.
+const MAX_TIMELINE_SILENCE: Duration = Duration::from_secs(3);
 /// The most names in a `RefusalSummary`.
 const MAX_REFUSED_NAMES: usize = 5;
 
@@ -170,7 +172,12 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     if status.write_refusal.is_none() {
         status.write_refusal = member.planes.inspect(describe_log_backlog).await;
     }
-    let plane_reason = member.planes.inspect(get_unready_reason).await;
+    let get_silence =
+        move |plane: &mut DataPlane| plane.link().timeline().get_silence(clock.read().monotonic);
+    status.lacks_timeline = member.planes.inspect(get_silence).await >= MAX_TIMELINE_SILENCE;
+    let plane_reason = member.planes.inspect(get_unready_reason).await.or(status
+        .lacks_timeline
+        .then_some("it does not reach a majority of the timeline's replicas"));
     status.has_timeline_estimate =
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
     status.highest_timestamp = member.planes.inspect(get_highest_timestamp).await;
@@ -269,6 +276,7 @@ fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
 
 fn convert_replica(status: GroupStatus) -> ReplicaStatus {
     let voters = status.members.iter().filter(|member| member.is_voter);
+    let disconnected = status.members.iter().filter(|member| member.is_disconnected);
     ReplicaStatus {
         group: status.group,
         leader: status.leader,
@@ -282,5 +290,6 @@ fn convert_replica(status: GroupStatus) -> ReplicaStatus {
         is_lagging: status.is_lagging,
         voters: voters.map(|member| member.node).collect(),
         waiting_for: status.waiting_for,
+        disconnected_members: disconnected.map(|member| member.node).collect(),
     }
 }

@@ -18,7 +18,7 @@ use jovial_net::SeedAnswers;
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, NodeAddress,
-    Topology, create_catalog_token,
+    NodeState, Topology, create_catalog_token,
 };
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::{ClusterVersion, Error, ErrorKind, GroupId, NodeId, Result};
@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::directory::Identity;
+use crate::member::Member;
 use crate::node::Node;
 use crate::reachability::check_reachability;
 
@@ -355,22 +356,43 @@ async fn fetch_topology(
 }
 
 /// Returns only if this process must stop. Meanwhile it finds the cluster through `--join`, in case
-/// every node of the saved topology has been replaced.
+/// every node of the saved topology has been replaced, and keeps the node's zone current.
 pub async fn monitor_membership(node: &Node) -> anyhow::Result<()> {
+    let mut token = None;
     loop {
         tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL).await;
         let Some(member) = node.member.get() else { continue };
         ensure_no_duplicate(node).await?;
         let is_following = |plane: &mut DataPlane| plane.link().is_following_catalog();
-        if !member.planes.inspect(is_following).await
-            && let Ok(Some(topology)) =
-                fetch_topology(node, &node.config.join, Some(member.dialer.cluster_id)).await
+        if member.planes.inspect(is_following).await {
+            register_zone(node, member, &mut token).await;
+        } else if let Ok(Some(topology)) =
+            fetch_topology(node, &node.config.join, Some(member.dialer.cluster_id)).await
         {
             let message = PeerMessage::Control(ControlMessage::Topology(Box::new(topology)));
             member
                 .planes
                 .send_input(PlaneKind::Data, Input::Peer { from: member.dialer.node, message });
         }
+    }
+}
+
+/// Records `--zone` in the catalog, if the node has joined with another. Without the option, it keeps
+/// its zone. A node that is being removed does too, since it could otherwise register as a new one.
+async fn register_zone(node: &Node, member: &Member, token: &mut Option<u128>) {
+    let own = node.config.get_node_address();
+    let (address, zone) = (own.address.clone(), own.zone.clone());
+    let get_outdated_topology = move |plane: &mut DataPlane| {
+        let topology = plane.link().catalog().topology();
+        let entry = topology.find_node(&address)?;
+        (entry.zone != zone && entry.state != NodeState::Removing).then(|| topology.clone())
+    };
+    if !own.zone.is_empty()
+        && let Some(topology) = member.planes.inspect(get_outdated_topology).await
+        && let Err(error) = register_node(node, &own, &topology, token).await
+    {
+        tracing::warn!(zone = own.zone, "the catalog has refused --zone: {}", error.message);
+        *token = None;
     }
 }
 

@@ -1,11 +1,12 @@
 //! `jovial node safe-to-stop`.
 //!
 //! The catalog's reports can be a second old, so a voter counts as healthy only if its leader has
-//! reported it so and it also answers now.
+//! reported it so and it also answers now. The healthy voters must also reach each other.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use jovial_client::diagnosis::CutLinks;
 use jovial_client::{Client, name_group};
 use jovial_proto::admin::NodeStatus;
 use jovial_proto::control::{ClusterStatus, GroupHealth};
@@ -71,7 +72,9 @@ fn list_reasons(
     remaining: &BTreeMap<NodeId, NodeStatus>,
 ) -> Vec<String> {
     let groups = status.groups.iter().filter_map(|group| check_group(group, stopping, remaining));
-    let is_exact = |node: &NodeId| remaining.get(node).is_some_and(|it| !it.has_timeline_estimate);
+    let is_exact = |node: &NodeId| {
+        remaining.get(node).is_some_and(|it| !it.has_timeline_estimate && !it.lacks_timeline)
+    };
     let timeline = check_majority("the timeline", &status.timeline_replicas, stopping, is_exact);
     groups.chain(timeline).collect()
 }
@@ -87,15 +90,27 @@ fn check_group(
     if group.leader.is_none() && (is_member || group.group == GroupId::AUTHORITY) {
         return Some(format!("{name} has no leader"));
     }
+    let replicas = BTreeMap::from_iter(remaining.iter().filter_map(|(node, status)| {
+        Some((*node, status.replicas.iter().find(|it| it.group == group.group)?))
+    }));
     let is_healthy = |node: &NodeId| {
-        let mut replicas = remaining.get(node).into_iter().flat_map(|status| &status.replicas);
         group.healthy_voters.contains(node)
-            && replicas
-                .any(|it| it.group == group.group && it.leader.is_some() && !it.is_recovering)
+            && replicas.get(node).is_some_and(|it| it.leader.is_some() && !it.is_recovering)
+    };
+    let cut_links = CutLinks::from_replicas(replicas.iter().map(|(node, it)| (*node, *it)));
+    let check_links = |voters: &[NodeId]| {
+        let healthy = Vec::from_iter(voters.iter().copied().filter(is_healthy));
+        let [first, second] = *cut_links.list_links(&healthy).first()?;
+        let is_stopped = voters.iter().any(|node| stopping.contains(node))
+            && !cut_links.has_connected_majority(&healthy, voters.len() / 2 + 1);
+        is_stopped.then(|| {
+            format!("{name} could not elect a leader: node {first} does not reach node {second}")
+        })
     };
     // A change of membership may complete at any moment, so both sets of voters must survive.
-    check_majority(&name, &group.voters, stopping, is_healthy)
-        .or_else(|| check_majority(&name, &group.target_voters, stopping, is_healthy))
+    [&group.voters, &group.target_voters].into_iter().find_map(|voters| {
+        check_majority(&name, voters, stopping, is_healthy).or_else(|| check_links(voters))
+    })
 }
 
 fn check_majority(

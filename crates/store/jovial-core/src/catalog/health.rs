@@ -10,6 +10,7 @@ use jovial_proto::load::Load;
 use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
 
 use super::CatalogView;
+use super::cut_links::CutLinks;
 use crate::Monotonic;
 use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage, ReplicaLoad};
 
@@ -56,6 +57,7 @@ pub(super) struct ClusterHealth {
     default_rebuild_delay: Duration,
     pub nodes: BTreeMap<NodeId, NodeObservation>,
     pub groups: BTreeMap<GroupId, GroupObservation>,
+    pub cut_links: CutLinks,
     pub timeline_replicas: Vec<NodeId>,
     latest_timeline_jump: Option<TimelineJump>,
     /// The highest `NodeReport::published`.
@@ -94,6 +96,7 @@ impl ClusterHealth {
             default_rebuild_delay: rebuild_delay,
             nodes,
             groups,
+            cut_links: CutLinks::default(),
             timeline_replicas: Vec::new(),
             latest_timeline_jump: None,
             published: Timestamp::MIN,
@@ -167,10 +170,14 @@ impl ClusterHealth {
         leader: NodeId,
         report: GroupReport,
     ) -> Option<&mut GroupObservation> {
+        let disconnected = report.disconnected_members.iter().copied();
+        let disconnected =
+            Vec::from_iter(disconnected.filter(|it| self.get_liveness(now, *it) == Liveness::Live));
         let group = self.groups.entry(report.group).or_default();
         if report.term < group.replicas.term {
             return None;
         }
+        self.cut_links.record_report(now, (leader, &report), &disconnected);
         (group.leader, group.heard_at, group.replicas) = (leader, now, report);
         Some(group)
     }

@@ -8,6 +8,7 @@
 mod balancer;
 mod cells;
 mod collections;
+mod cut_links;
 mod health;
 mod leader;
 mod moves;

@@ -210,6 +210,8 @@ pub struct GroupReport {
     /// The members without a vote, and those of them that are caught up.
     pub learners: Vec<NodeId>,
     pub healthy_learners: Vec<NodeId>,
+    /// The members that the leader has not reached for a second.
+    pub disconnected_members: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +240,7 @@ impl From<&GroupStatus> for GroupReport {
             healthy_voters: list_members(&|it| it.is_voter && is_healthy(it)),
             learners: list_members(&|it| !it.is_voter),
             healthy_learners: list_members(&|it| !it.is_voter && is_healthy(it)),
+            disconnected_members: list_members(&|it| it.is_disconnected),
         }
     }
 }

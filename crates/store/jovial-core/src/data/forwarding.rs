@@ -16,7 +16,7 @@ use super::requests::needs_floor;
 use super::{DataMessage, DataPlane, Forward};
 use crate::gateway::measure_encoded_bytes;
 use crate::partition::TransactionId;
-use crate::routing::{REPLY_TIMEOUT, TRANSFER_TIMEOUT, is_large_message};
+use crate::routing::{PROBE_INTERVAL, REPLY_TIMEOUT, TRANSFER_TIMEOUT, is_large_message};
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// After this long without a reply, a gateway with no replica of the partition looks for its leader.
@@ -48,6 +48,8 @@ pub struct ForwardedRequests {
     reserving: BTreeMap<ConnectionId, BTreeSet<NodeId>>,
     /// Of the latest few dozen mutations.
     mean_latency: Duration,
+    /// When the paths to the nodes that owe a reply are probed next.
+    next_path_probe_at: Monotonic,
 }
 
 impl ForwardedRequests {
@@ -282,5 +284,16 @@ impl DataPlane {
         });
         self.forwarded.pending = pending;
         probed.into_iter().for_each(|partition| self.probe_partition(now, partition));
+        self.probe_reply_paths(now);
+    }
+
+    /// A link is pinged only while it is used, and a node that has failed reports no loss.
+    fn probe_reply_paths(&mut self, now: Monotonic) {
+        if now >= self.forwarded.next_path_probe_at {
+            self.forwarded.next_path_probe_at = now + PROBE_INTERVAL;
+            let waiting = self.forwarded.pending.values();
+            let nodes = waiting.filter(|it| now >= it.sent_at + PROBE_INTERVAL).map(|it| it.leader);
+            BTreeSet::from_iter(nodes).into_iter().for_each(|node| self.routes.probe_path(node));
+        }
     }
 }

@@ -582,6 +582,7 @@ impl Replica {
                 node,
                 is_voter: core.membership.voters.contains(&node),
                 is_reachable: node_state.is_reachable(node),
+                is_disconnected: node_state.is_disconnected(node),
                 is_recovering: identity.is_some_and(|identity| identity.trust != Trust::Trusted),
                 is_caught_up: own_leadership.is_some_and(|leader| leader.is_caught_up(core, node)),
                 lag_entry_count: progress

@@ -111,6 +111,8 @@ pub struct MemberStatus {
     pub node: NodeId,
     pub is_voter: bool,
     pub is_reachable: bool,
+    /// It has been unreachable for a second.
+    pub is_disconnected: bool,
     pub is_recovering: bool,
     /// Whether it answers, is not recovering, and follows the log closely. Known to the leader only.
     pub is_caught_up: bool,

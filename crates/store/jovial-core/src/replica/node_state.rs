@@ -12,8 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use super::message::{GroupMessage, Health, Incarnation, ReplicaMessage};
 use super::speed::{Delay, Speed, SpeedMonitor};
 use super::timing::{
-    CONGESTION_TICKS, HEARTBEAT_TICKS, MAX_OWN_QUEUE_DELAY, MAX_TIMEOUT, MAX_TIMEOUT_TICKS,
-    NARROW_LINKS_TICKS, PeerTiming, SILENCE_FACTOR, STABLE_TICKS,
+    CONGESTION_TICKS, DISCONNECTED_TICKS, HEARTBEAT_TICKS, MAX_OWN_QUEUE_DELAY, MAX_TIMEOUT,
+    MAX_TIMEOUT_TICKS, NARROW_LINKS_TICKS, PeerTiming, SILENCE_FACTOR, STABLE_TICKS,
 };
 use crate::Monotonic;
 use crate::storage::DiskLevel;
@@ -34,6 +34,8 @@ struct Peer {
     disk_level: DiskLevel,
     /// How long it has been reachable and healthy.
     healthy_ticks: u32,
+    /// How long it has been unreachable.
+    unreachable_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
     has_narrow_links: bool,
@@ -175,6 +177,7 @@ impl NodeState {
             is_healthy: false,
             disk_level: DiskLevel::Normal,
             healthy_ticks: 0,
+            unreachable_ticks: 0,
             lagging_ticks: 0,
             has_narrow_links: false,
             speed: Speed::Normal,
@@ -206,6 +209,11 @@ impl NodeState {
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(Peer::is_reachable)
+    }
+
+    /// Returns whether `node` has been unreachable for longer than a false suspicion lasts.
+    pub fn is_disconnected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.unreachable_ticks >= DISCONNECTED_TICKS)
     }
 
     /// Returns whether the messages of `node` arrive, even if it does not hear this node.
@@ -505,6 +513,8 @@ impl NodeState {
             peer.saturated_ticks = peer.saturated_ticks.map(|ticks| ticks.saturating_sub(1));
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
+            peer.unreachable_ticks =
+                if peer.is_reachable() { 0 } else { peer.unreachable_ticks.saturating_add(1) };
             peer.is_shared || !peer.detector.is_suspected(now)
         });
     }

@@ -54,6 +54,8 @@ pub const SYNC_STALL_TICKS: u32 = 10;
 /// A node must be healthy for this long before it gets back the leaderships that it is preferred for.
 /// A replica that has not been caught up for this long reports that it lags.
 pub const STABLE_TICKS: u32 = 40;
+/// A peer that has been unreachable for this long is reported as disconnected.
+pub const DISCONNECTED_TICKS: u32 = 20;
 /// A leadership transfer is aborted after this long.
 pub const TRANSFER_TICKS: u32 = 8;
 /// The wait for a follower's acknowledgement of a delivered snapshot, before the leader probes it.

@@ -10,6 +10,7 @@ use super::TRANSFER_TIMEOUT;
 use super::chunks::Reassembly;
 use super::class::Channel;
 use super::link_monitor::LinkMonitor;
+use super::losses::LossNotices;
 use super::send_queue::SendQueue;
 use crate::PlaneKind;
 
@@ -27,11 +28,12 @@ pub struct Link {
     pub reassembly: Reassembly,
     /// The nodes whose messages this one has passed on to the link, and when it last did.
     pub origins: BTreeMap<NodeId, Duration>,
+    /// The nodes that this one has sent messages to in transit through the peer, and when it last did.
+    pub destinations: BTreeMap<NodeId, Duration>,
+    pub loss_notices: LossNotices,
     pub congested_at: Option<Duration>,
     /// The node through which large requests and replies avoid the congestion.
     pub overflow_hop: Option<NodeId>,
-    /// It has carried a message in transit since its latest loss was reported.
-    pub has_transit: bool,
     /// Until then, messages for the peer do not pass through their intermediate node.
     pub bypassed_until: Duration,
 }
@@ -43,9 +45,10 @@ impl Link {
             queue: SendQueue::new(peer, plane, seed),
             reassembly: Reassembly::default(),
             origins: BTreeMap::new(),
+            destinations: BTreeMap::new(),
+            loss_notices: LossNotices::default(),
             congested_at: None,
             overflow_hop: None,
-            has_transit: false,
             bypassed_until: Duration::ZERO,
         }
     }
@@ -73,7 +76,9 @@ impl Link {
         is_leader: impl Fn(GroupId) -> bool,
     ) -> Vec<GroupId> {
         self.reassembly.expire_messages(now);
-        self.origins.retain(|_, forwarded_at| now < *forwarded_at + TRANSFER_TIMEOUT);
+        for nodes in [&mut self.origins, &mut self.destinations] {
+            nodes.retain(|_, sent_at| now < *sent_at + TRANSFER_TIMEOUT);
+        }
         self.queue.retain_messages(|channel, queued_at| match channel {
             Channel::Appends(group) => is_leader(group),
             _ => now < queued_at + TRANSFER_TIMEOUT,

@@ -7,6 +7,8 @@ use std::time::Duration;
 use jovial_link::FailureDetector;
 use jovial_types::NodeId;
 
+use super::losses::PathFailure;
+
 /// The shortest interval between the pings of a link.
 pub const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// The bounds on the wait for a pong. A ping and its pong may each be deferred by 50 ms.
@@ -209,16 +211,18 @@ impl LinkMonitor {
         !std::mem::replace(&mut self.has_failed, true)
     }
 
-    /// Returns whether the link, its detour or a former one has just timed out.
-    pub fn check_timeouts(&mut self, now: Duration) -> bool {
+    /// Returns the failure, if the link, its detour or a former one has just timed out.
+    pub fn check_timeouts(&mut self, now: Duration) -> Option<PathFailure> {
         let timeout = self.detector.get_timeout();
         let is_overdue = self.waiting_since.is_some_and(|since| now >= since + timeout);
         let is_silent = |heard_at| now >= heard_at + PING_INTERVAL + timeout;
         let silent_count =
             self.former_detours.extract_if(.., |_, former| is_silent(former.heard_at)).count();
-        is_overdue && self.suspect(now)
-            || self.detour.take_if(|detour| is_silent(detour.heard_at)).is_some()
-            || silent_count > 0
+        let has_stalled = is_overdue && self.suspect(now);
+        if self.detour.take_if(|detour| is_silent(detour.heard_at)).is_some() || silent_count > 0 {
+            return Some(PathFailure::Dropped);
+        }
+        has_stalled.then_some(PathFailure::Stalled)
     }
 }
 

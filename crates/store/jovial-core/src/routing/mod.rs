@@ -10,13 +10,15 @@
 //!
 //! In a large cluster, the data planes use only the links of a `grid` while those work: see `transit`.
 //!
-//! A message is never duplicated, and passes at most one other node.
+//! A message is never duplicated, and passes at most one other node. If it may be lost, both of its
+//! ends are told: see `losses`.
 
 mod chunks;
 mod class;
 mod grid;
 mod link;
 mod link_monitor;
+mod losses;
 mod send_queue;
 #[cfg(test)]
 mod tests;
@@ -37,6 +39,7 @@ use self::class::{Channel, classify_message};
 use self::grid::Grid;
 use self::link::{CONGESTION_DELAY, Link};
 use self::link_monitor::{LinkMonitor, PING_INTERVAL};
+use self::losses::PathFailure;
 use crate::replica::NodeConfig;
 use crate::{Input, Monotonic, Output, PeerMessage, PlaneKind};
 
@@ -44,13 +47,16 @@ use crate::{Input, Monotonic, Output, PeerMessage, PlaneKind};
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that it is awaited if either may be large. Nobody waits for an older message, so a link's queue drops it.
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often the path to a node that owes a reply is probed, from this long after the request.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The nodes that each ping of a suspected link tries as its detour.
 const CANDIDATES_PER_PING: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RoutingMessage {
     Envelope(Box<Envelope>),
-    /// Has the sender's running time in milliseconds, which its `Pong` returns by the same path.
+    /// Has the sender's running time in milliseconds, which its `Pong` returns by the same path. One
+    /// in transit has no answer: it only makes each hop ping its link.
     Ping(u64),
     Pong(u64),
     Chunk(Chunk),
@@ -201,14 +207,17 @@ impl Routes {
                 self.handle_message((from, from), message)
             }
             Input::PeerMessagesLost { node } => {
-                if self.links.get_mut(&node).is_some_and(|link| link.queue.reset()) {
+                if self.links.get_mut(&node).is_some_and(|link| {
+                    link.loss_notices.record_reset(self.node);
+                    link.queue.reset()
+                }) {
                     self.send_through(node, node, RoutingMessage::Loss(self.node));
                 }
                 // The dials of a suspected link with a detour keep failing, and lose nothing.
                 if !self.links.get(&node).is_some_and(|link| link.monitor.is_bypassed()) {
-                    self.record_connection_loss(node);
+                    self.report_connection_loss(node);
                 }
-                self.report_transit_loss(node);
+                self.report_indirect_loss(node, PathFailure::Dropped);
                 None
             }
             Input::PeerDisconnected { node } => {
@@ -223,21 +232,8 @@ impl Routes {
     pub fn suspect_link(&mut self, node: NodeId) {
         let now = self.clock.running_time();
         if node != self.node && self.get_monitor(node).suspect(now) {
-            self.record_connection_loss(node);
-            self.report_transit_loss(node);
-        }
-    }
-
-    /// Records a loss for `node`, and for each node whose messages pass through it. Tells the nodes
-    /// whose messages to `node` pass through this one.
-    fn record_connection_loss(&mut self, node: NodeId) {
-        let affected = self.links.iter().filter_map(|(peer, link)| {
-            link.monitor.list_intermediate_nodes().any(|via| via == node).then_some(*peer)
-        });
-        self.losses.extend(affected.chain([node]));
-        let origins = self.links.get_mut(&node).map(|link| std::mem::take(&mut link.origins));
-        for origin in origins.unwrap_or_default().into_keys() {
-            self.send_through(origin, origin, RoutingMessage::Loss(node));
+            self.report_connection_loss(node);
+            self.report_indirect_loss(node, PathFailure::Stalled);
         }
     }
 
@@ -250,7 +246,7 @@ impl Routes {
         let now = self.clock.running_time();
         match message {
             RoutingMessage::Envelope(envelope) if envelope.is_in_transit => {
-                return self.handle_transit(via, envelope);
+                return self.handle_transit(envelope);
             }
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
             RoutingMessage::Chunk(chunk) => {
@@ -273,19 +269,16 @@ impl Routes {
             RoutingMessage::Ping(sent_millis) => {
                 self.send_through(via, from, RoutingMessage::Pong(sent_millis))
             }
-            RoutingMessage::Pong(sent_millis) if via == from => {
-                self.get_monitor(from).record_pong(now, Duration::from_millis(sent_millis))
-            }
             RoutingMessage::Pong(sent_millis) => {
-                let was_unreachable = self.is_unreachable(from);
-                if self.get_monitor(from).record_detour(
-                    now,
-                    via,
-                    Duration::from_millis(sent_millis),
-                ) {
+                let (sent_at, was_unreachable) =
+                    (Duration::from_millis(sent_millis), self.is_unreachable(from));
+                if via == from {
+                    self.get_monitor(from).record_pong(now, sent_at);
+                } else if self.get_monitor(from).record_detour(now, via, sent_at) {
                     tracing::info!(peer = %from, %via, plane = ?self.plane, "routing around a link");
                     self.losses.extend(was_unreachable.then_some(from));
                 }
+                self.repeat_loss_notices((from, via), sent_at);
             }
         }
         None
@@ -326,12 +319,27 @@ impl Routes {
         let is_ping = matches!(envelope.message, PeerMessage::Routing(_));
         let (link, outgoing) = self.get_link(destination);
         if link.is_backlogged() && is_large_message(&envelope) {
-            return self.send_through(origin, origin, RoutingMessage::Loss(destination));
+            return self.report_dropped_message(origin, destination);
         }
         link.origins.extend((!is_ping).then_some((origin, now)));
         let message = envelope.into();
         let class = classify_message(&message);
         link.queue.send_message(now, (plane, message), class, outgoing);
+    }
+
+    /// Has each link of the path to `node` pinged, even if it carries nothing else.
+    pub fn probe_path(&mut self, node: NodeId) {
+        let now = self.clock.running_time();
+        let message = PeerMessage::Routing(RoutingMessage::Ping(now.as_millis() as u64));
+        match self.find_transit_node(node, &message, None) {
+            Some(via) => {
+                let sent_at = self.get_link(via).0.destinations.get(&node).copied();
+                if sent_at.is_none_or(|sent_at| now >= sent_at + PROBE_INTERVAL) {
+                    self.route_message(node, self.plane, message);
+                }
+            }
+            None => self.get_monitor(node).is_used = true,
+        }
     }
 
     /// Returns the link to `node`, and where its messages go when they leave.
@@ -358,15 +366,16 @@ impl Routes {
         self.cluster_version = topology.get_cluster_version();
         self.follow_topology(topology);
         for (node, link) in &mut self.links {
-            if link.monitor.check_timeouts(now) {
+            if let Some(failure) = link.monitor.check_timeouts(now) {
                 tracing::debug!(peer = %node, plane = ?self.plane, "suspecting a link");
-                self.losses.push(*node);
-                timeouts.push(*node);
+                timeouts.push((*node, failure));
                 // The path that has timed out may be the one through `overflow_hop`.
                 (link.congested_at, link.overflow_hop) = (None, None);
             }
             // A removed node stays suspected, since a route may still name it.
-            if link.monitor.is_ping_due(now, link.queue.is_active())
+            if link
+                .monitor
+                .is_ping_due(now, link.queue.is_active() || !link.loss_notices.is_empty())
                 && (link.monitor.is_used || topology.get_node(*node).is_some())
             {
                 link.monitor.begin_ping(now);
@@ -380,7 +389,12 @@ impl Routes {
                 link.queue.send_periodic_marker(now, &mut self.outgoing);
             }
         }
-        timeouts.into_iter().for_each(|peer| self.report_transit_loss(peer));
+        for (peer, failure) in timeouts {
+            self.report_own_loss(peer, failure);
+            if self.is_suspected(peer) {
+                self.report_indirect_loss(peer, PathFailure::Stalled);
+            }
+        }
         for peer in pings {
             self.announce_fault(peer);
             self.get_link(peer).0.overflow_hop = self.choose_overflow_hop(now, peer, topology);
@@ -447,7 +461,7 @@ impl Routes {
         let class = classify_message(&message);
         if let Some(via) = self.find_transit_node(destination, &message, class) {
             let envelope = Envelope { origin, destination, plane, is_in_transit: true, message };
-            return self.send_in_transit(via, envelope.into(), class);
+            return self.send_in_transit(via, Box::new(envelope), class);
         }
         let (link, outgoing) = self.get_link(destination);
         link.monitor.is_used = true;

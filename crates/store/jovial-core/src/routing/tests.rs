@@ -10,7 +10,7 @@ use jovial_proto::control::{
 use jovial_proto::data::DataRequest;
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
-use super::Routes;
+use super::{Routes, RoutingMessage};
 use crate::catalog::create_initial_topology;
 use crate::control::ControlPlane;
 use crate::data::{DataMessage, DataPlane, PartitionResponse};
@@ -32,6 +32,8 @@ struct Network {
     now: Monotonic,
     routes: Vec<Routes>,
     is_cut: fn(u32, u32) -> bool,
+    /// Further links that are cut, in both directions.
+    cut_pairs: Vec<[NodeId; 2]>,
     get_delay_millis: fn(u32, u32) -> u64,
     get_bytes_per_sec: fn(u32, u32) -> u64,
     /// When the queue of each direction is empty.
@@ -60,6 +62,7 @@ impl Network {
             now: Monotonic::ZERO,
             routes: (1..=node_count).map(create_routes).collect(),
             is_cut: |_, _| false,
+            cut_pairs: Vec::new(),
             get_delay_millis: |_, _| 0,
             get_bytes_per_sec: |_, _| u64::MAX,
             idle_at: BTreeMap::new(),
@@ -85,6 +88,7 @@ impl Network {
         self.now += STEP;
         for (_, from, to, message) in self.in_flight.extract_if(.., |it| it.0 <= self.now) {
             if !(self.is_cut)(from.0, to.0)
+                && !self.cut_pairs.iter().any(|it| *it == [from, to] || *it == [to, from])
                 && let Some(Input::Peer { from: origin, message }) = self.routes[to.0 as usize - 1]
                     .filter_input(self.now, Input::Peer { from, message })
             {
@@ -177,6 +181,22 @@ impl Network {
             max_lag = max_lag.max(2 * step_count - self.deliveries.len() as u32);
         }
         [STEP * step_count, STEP * max_lag]
+    }
+
+    /// Returns the origin, the intermediate node and the destination of a path of the grid.
+    fn find_transit_path(&self) -> [NodeId; 3] {
+        let find_path = |(from, to): (NodeId, NodeId)| {
+            Some([from, self.routes[0].grid.find_intermediate_node(from, to)?, to])
+        };
+        self.list_pairs().into_iter().find_map(find_path).unwrap()
+    }
+
+    fn isolate_node(&mut self, node: NodeId) {
+        self.cut_pairs.extend(self.topology.nodes.iter().map(|entry| [node, entry.id]));
+    }
+
+    fn run_idle(&mut self, duration: Duration) {
+        (0..duration.div_duration_f64(STEP) as u32).for_each(|_| self.step(&[]));
     }
 
     fn assert_losses_reported(&self, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
@@ -414,18 +434,51 @@ fn answer_forwarded_control_request_when_its_link_closes() {
     assert_answered_on_loss(&mut plane, input);
 }
 
-#[test]
-fn answer_forwarded_data_request_when_its_link_closes() {
+/// Returns a gateway, and a request with a large reply that it forwards to node 1.
+fn create_gateway() -> (DataPlane, Input) {
     let (config, partition) = (NodeConfig::new(NodeId(4), 1), GroupId::FIRST_PARTITION);
     let mut plane = DataPlane::new(&config, NOW, RestoredState::default(), build_topology(4, 1));
     let response = PartitionResponse::IsLeader { term: 1, failed_node: None };
     let message = PeerMessage::Data(DataMessage::Response { partition, response });
     plane.handle_input(NOW, Input::Peer { from: NodeId(1), message }, &mut Vec::new());
     let request = DataRequest::ListHolds { partition, collections: Vec::new(), after: None };
-    assert_answered_on_loss(
-        &mut plane,
-        Input::DataRequest { caller: CALLER, request, timeout: Duration::MAX },
-    );
+    (plane, Input::DataRequest { caller: CALLER, request, timeout: Duration::MAX })
+}
+
+#[test]
+fn answer_forwarded_data_request_when_its_link_closes() {
+    let (mut plane, request) = create_gateway();
+    assert_answered_on_loss(&mut plane, request);
+}
+
+#[test]
+fn answer_forwarded_data_request_when_its_node_freezes_after_receiving_it() {
+    const FROZEN_AT: Monotonic = Duration::from_secs(3);
+    let ((mut plane, request), mut outputs) = (create_gateway(), Vec::new());
+    plane.handle_input(NOW, request, &mut outputs);
+    let answered_at = (0..1000).map(|index| STEP * index).find(|&monotonic| {
+        let now = Now { monotonic, ..NOW };
+        plane.poll(now, &mut outputs);
+        std::mem::take(&mut outputs).into_iter().any(|output| match output {
+            Output::Send { to, message: PeerMessage::Routing(message), .. }
+                if monotonic < FROZEN_AT =>
+            {
+                let answer = match message {
+                    RoutingMessage::Ping(sent_millis) => RoutingMessage::Pong(sent_millis),
+                    RoutingMessage::Marker { position, is_urgent } => {
+                        RoutingMessage::Credit { position, is_urgent }
+                    }
+                    _ => return false,
+                };
+                let input = Input::Peer { from: to, message: PeerMessage::Routing(answer) };
+                plane.handle_input(now, input, &mut Vec::new());
+                false
+            }
+            output => matches!(output, Output::Reply { .. }),
+        })
+    });
+    let expected = FROZEN_AT..FROZEN_AT + DETECTION_TIMEOUT;
+    assert!(answered_at.is_some_and(|it| expected.contains(&it)), "answered_at={answered_at:?}");
 }
 
 #[test]
@@ -505,10 +558,7 @@ fn report_every_loss_in_transit_to_both_ends_and_return_to_grid() {
 fn report_reset_of_either_connection_in_transit() {
     for is_first_hop in [true, false] {
         let mut network = Network::new(12, 3);
-        let find_path = |(from, to): (NodeId, NodeId)| {
-            Some([from, network.routes[0].grid.find_intermediate_node(from, to)?, to])
-        };
-        let [from, via, to] = network.list_pairs().into_iter().find_map(find_path).unwrap();
+        let [from, via, to] = network.find_transit_path();
         let (reporter, node) = if is_first_hop { (from, via) } else { (via, to) };
         let input = Input::PeerMessagesLost { node };
         network.routes[reporter.0 as usize - 1].filter_input(network.now, input);
@@ -528,4 +578,84 @@ fn send_only_short_replies_in_transit() {
     (0..30).for_each(|_| network.step(&[]));
     network.replies.sort_unstable();
     assert_eq!(network.replies, [(100, via.0), (20_000, 1)]);
+}
+
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The recipient sends nothing, as a gateway that waits for a reply, so its own links never time out.
+#[test]
+fn report_loss_on_any_link_to_a_recipient_that_only_waits() {
+    for index in 0..3 {
+        let mut network = Network::new(12, 3);
+        network.run_idle(DETECTION_TIMEOUT);
+        let [from, via, to] = network.find_transit_path();
+        let (cut_pair, recipient) = [([from, via], to), ([via, to], to), ([from, via], via)][index];
+        network.cut_pairs.push(cut_pair);
+        network.step(&[(from, recipient)]);
+        network.run_idle(DETECTION_TIMEOUT);
+        assert_eq!(network.deliveries, []);
+        assert!(network.losses.contains(&(recipient, from)), "index={index}");
+    }
+}
+
+#[test]
+fn report_loss_on_the_path_of_an_earlier_grid() {
+    let mut network = Network::new(12, 3);
+    network.run_idle(DETECTION_TIMEOUT);
+    let [from, via, to] = network.find_transit_path();
+    network.isolate_node(via);
+    network.step(&[(from, to)]);
+    // A shared group makes the two ends neighbors.
+    network.topology.groups.last_mut().unwrap().replicas.extend([from, to]);
+    network.topology.version += 1;
+    network.run_idle(DETECTION_TIMEOUT);
+    network.assert_losses_reported([(from, to), (to, from)].into_iter());
+}
+
+#[test]
+fn repeat_a_loss_notice_whose_own_link_is_cut() {
+    let mut network = Network::new(12, 3);
+    network.run_idle(DETECTION_TIMEOUT);
+    let [from, via, to] = network.find_transit_path();
+    network.cut_pairs.extend([[from, via], [from, to]]);
+    network.step(&[(from, to)]);
+    network.run_idle(2 * DETECTION_TIMEOUT);
+    network.assert_losses_reported([(to, from)].into_iter());
+}
+
+#[test]
+fn report_no_loss_to_the_peer_of_a_link_that_has_only_stalled() {
+    let mut network = Network::new(3, 3);
+    network.run_idle(DETECTION_TIMEOUT);
+    network.routes[0].suspect_link(NodeId(2));
+    network.run_idle(DETECTION_TIMEOUT);
+    assert_eq!(network.losses, [(NodeId(1), NodeId(2))].into());
+    assert!(network.routes[0].links[&NodeId(2)].loss_notices.is_empty());
+}
+
+#[test]
+fn report_a_reply_that_an_intermediate_node_drops_to_its_recipient() {
+    let mut network = Network::new(3, 3);
+    network.get_bytes_per_sec = |from, to| if (from, to) == (3, 2) { 1 << 20 } else { u64::MAX };
+    network.unsent_replies.extend([(3, 2, 6 << 20); 3]);
+    network.step(&[]);
+    let result = Err(Rejection::Failed(Error::invalid("x".repeat(20_000))));
+    let message = PeerMessage::Data(DataMessage::Reply { request_id: 1, result });
+    let envelope = super::Envelope::new(NodeId(1), NodeId(2), PlaneKind::Data, message);
+    network.in_flight.push((network.now, NodeId(1), NodeId(3), envelope.into()));
+    network.run_idle(DETECTION_TIMEOUT);
+    network.assert_losses_reported([(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))].into_iter());
+}
+
+#[test]
+fn notice_by_a_probe_that_an_idle_path_has_failed() {
+    for index in 1..3 {
+        let mut network = Network::new(12, 3);
+        network.run_idle(DETECTION_TIMEOUT);
+        let path @ [from, _, to] = network.find_transit_path();
+        network.isolate_node(path[index]);
+        network.routes[from.0 as usize - 1].probe_path(to);
+        network.run_idle(DETECTION_TIMEOUT);
+        network.assert_losses_reported([(from, to)].into_iter());
+    }
 }

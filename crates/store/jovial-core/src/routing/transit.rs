@@ -71,23 +71,30 @@ impl Routes {
     pub(super) fn send_in_transit(
         &mut self,
         hop: NodeId,
-        message: PeerMessage,
+        envelope: Box<Envelope>,
         class: Option<(Channel, usize)>,
     ) {
         let (now, plane) = (self.clock.running_time(), self.plane);
         let (link, outgoing) = self.get_link(hop);
-        (link.monitor.is_used, link.has_transit) = (true, true);
+        link.monitor.is_used = true;
+        match envelope.destination == hop {
+            true => link.origins.insert(envelope.origin, now),
+            false => link.destinations.insert(envelope.destination, now),
+        };
+        let message = PeerMessage::Routing(RoutingMessage::Envelope(envelope));
         link.queue.send_message(now, (plane, message), class, outgoing);
     }
 
-    /// Returns the input for the plane, if this node is the destination. `via` is the previous hop.
-    pub(super) fn handle_transit(&mut self, via: NodeId, envelope: Box<Envelope>) -> Option<Input> {
-        self.get_link(via).0.has_transit = true;
+    /// Returns the input for the plane, if this node is the destination.
+    pub(super) fn handle_transit(&mut self, envelope: Box<Envelope>) -> Option<Input> {
         if envelope.destination != self.node {
             self.pass_in_transit(envelope);
             return None;
         }
-        self.handle_input(Input::Peer { from: envelope.origin, message: envelope.message })
+        match envelope.message {
+            PeerMessage::Routing(RoutingMessage::Ping(_)) => None,
+            message => self.handle_input(Input::Peer { from: envelope.origin, message }),
+        }
     }
 
     fn pass_in_transit(&mut self, envelope: Box<Envelope>) {
@@ -96,11 +103,10 @@ impl Routes {
             self.send_through(origin, origin, RoutingMessage::Bypass(destination));
         }
         if self.is_suspected(destination) {
-            return self.send_through(origin, origin, RoutingMessage::Loss(destination));
+            return self.report_dropped_message(origin, destination);
         }
-        let message = PeerMessage::Routing(RoutingMessage::Envelope(envelope));
-        let class = classify_message(&message);
-        self.send_in_transit(destination, message, class);
+        let class = classify_message(&envelope.message);
+        self.send_in_transit(destination, envelope, class);
     }
 
     pub(super) fn handle_bypass(&mut self, node: NodeId) {
@@ -123,25 +129,6 @@ impl Routes {
                     self.send_through(peer, peer, RoutingMessage::Bypass(node));
                 }
             }
-        }
-    }
-
-    /// Tells the ends of each path that has the link to `node`, which may have lost messages.
-    pub(super) fn report_transit_loss(&mut self, node: NodeId) {
-        if !self.links.get_mut(&node).is_some_and(|link| std::mem::take(&mut link.has_transit)) {
-            return;
-        }
-        self.announce_fault(node);
-        for peer in self.list_transit_peers(node) {
-            self.send_through(peer, peer, RoutingMessage::Loss(node));
-        }
-        let is_affected = |peer: &NodeId| self.intermediate_nodes.get(peer) == Some(&node);
-        for peer in Vec::from_iter(self.grid.iter_nodes().filter(is_affected)) {
-            self.losses.push(peer);
-            // The peer may not have noticed, if `node` is frozen. This notice is not worth another one.
-            let loss = PeerMessage::Routing(RoutingMessage::Loss(self.node));
-            self.route_message(peer, self.plane, loss);
-            self.get_link(node).0.has_transit = false;
         }
     }
 }

@@ -40,8 +40,10 @@ impl Plan<'_> {
 
     /// Returns whether a move that is not a repair may send a replica of `group` to `node` now.
     pub fn can_receive(&self, node: NodeId, group: GroupId) -> bool {
+        let replicas = &self.get_placement(group).replicas;
         self.is_usable(node)
-            && !self.get_placement(group).replicas.contains(&node)
+            && !replicas.contains(&node)
+            && !self.health.cut_links.has_cut(node, replicas)
             && self.get_cost(node).incoming_count < MAX_INCOMING
             && self.has_room(node, group)
     }

@@ -29,7 +29,8 @@ impl Plan<'_> {
         let replicas = self.get_placement(group).replicas.clone();
         let leaving = self.find_leaving_replica(report, &replicas);
         if report.voters != replicas && leaving.is_none_or(|node| report.voters.contains(&node)) {
-            return self.replace_unable_destination(report, &replicas);
+            self.replace_unable_destination(report, &replicas);
+            return self.bypass_cut_link(report);
         }
         if replicas.len() > expected_count {
             // All in one plan: four voters in three zones do not survive the loss of each zone.
@@ -98,6 +99,38 @@ impl Plan<'_> {
         }
     }
 
+    /// Raft's messages take no detour, so a destination that the leader cannot reach would never get
+    /// its copy. Prefers another destination that spans as many zones, and then another leader.
+    fn bypass_cut_link(&mut self, report: &GroupReport) {
+        let (group, cut_links) = (report.group, &self.health.cut_links);
+        let leader = self.health.groups[&group].leader;
+        let GroupPlacement { replicas, preferred_leader, .. } = self.get_placement(group).clone();
+        let joining = Vec::from_iter(replicas.iter().filter(|it| !report.voters.contains(it)));
+        let Some(&&from) = joining.iter().find(|it| cut_links.has_cut(***it, &[leader])) else {
+            return;
+        };
+        let others = Vec::from_iter(replicas.iter().copied().filter(|&it| it != from));
+        let count_peers = |node| count_in_zone(&self.topology, &others, node);
+        let destination = self
+            .choose_destination(group, &replicas, Some(from))
+            .filter(|&to| self.can_host(to, group) && !cut_links.has_cut(to, &[leader]));
+        let can_lead = |node: &NodeId| {
+            report.healthy_voters.contains(node)
+                && self.is_usable(*node)
+                && joining.iter().all(|it| !cut_links.has_cut(**it, &[*node]))
+        };
+        let successor =
+            others.iter().copied().filter(can_lead).min_by_key(|it| *it != preferred_leader);
+        let reason = format!("node {leader} has no link to node {from}");
+        match (destination, successor) {
+            (Some(to), _) if successor.is_none() || count_peers(to) <= count_peers(from) => {
+                self.change_replica(group, Some(from), Some(to), &reason)
+            }
+            (_, Some(to)) if to != preferred_leader => self.change_leader(group, to, &reason),
+            _ => {}
+        }
+    }
+
     /// Moves a replica to a zone that has fewer of them, if there is one.
     fn repair_zones(&mut self, group: GroupId, replicas: &[NodeId]) {
         let count_peers = |node| count_in_zone(&self.topology, replicas, node);
@@ -133,6 +166,7 @@ impl Plan<'_> {
             (
                 !self.can_host(node, group),
                 count_in_zone(&self.topology, &others, node),
+                self.health.cut_links.has_cut(node, &others),
                 !self.cells.get_assigned_nodes(group).contains(&node),
                 cost.incoming_count >= MAX_INCOMING,
                 cost.replicas,

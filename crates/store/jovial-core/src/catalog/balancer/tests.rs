@@ -43,6 +43,8 @@ struct Cluster {
     wait_percents: BTreeMap<NodeId, u8>,
     /// The nodes whose replicas never become voters.
     stalled: BTreeSet<NodeId>,
+    /// A leader at one end cannot copy a replica to the other.
+    cut_link: Option<[NodeId; 2]>,
     voters: BTreeMap<GroupId, Vec<NodeId>>,
     collection_loads: BTreeMap<CollectionId, Load>,
     /// What each unit of the load of a new tenant consists of.
@@ -64,6 +66,7 @@ impl Cluster {
             busy_percent: 0,
             wait_percents: BTreeMap::new(),
             stalled: BTreeSet::new(),
+            cut_link: None,
             voters: BTreeMap::new(),
             collection_loads: BTreeMap::new(),
             operation: WIDE_WRITE,
@@ -145,16 +148,28 @@ impl Cluster {
         let (view, mut reports) = (&self.catalog.state.view, BTreeMap::<NodeId, NodeReport>::new());
         self.health.update_nodes(self.now, view.topology());
         for placement in &view.topology().groups {
-            if placement.is_new || !placement.replicas.iter().any(|it| self.stalled.contains(it)) {
+            let choose_leader = |voters: &[NodeId]| {
+                let running = voters.iter().copied().filter(|it| !self.stopped.contains(it));
+                running.min_by_key(|it| *it != placement.preferred_leader)
+            };
+            let is_cut = |leader, node| {
+                self.cut_link.is_some_and(|ends| ends == [leader, node] || ends == [node, leader])
+            };
+            let is_stalled = |node: &NodeId| {
+                let voters = &self.voters[&placement.group];
+                self.stalled.contains(node)
+                    || !voters.contains(node) && is_cut(choose_leader(voters).unwrap(), *node)
+            };
+            if placement.is_new || !placement.replicas.iter().any(is_stalled) {
                 self.voters.insert(placement.group, placement.replicas.clone());
             }
             let (group, voters) = (placement.group, self.voters[&placement.group].clone());
-            let running: Vec<NodeId> =
+            let mut running: Vec<NodeId> =
                 voters.iter().copied().filter(|it| !self.stopped.contains(it)).collect();
             assert!(running.len() > voters.len() / 2, "no quorum: {placement:?}");
-            let leader = Some(placement.preferred_leader)
-                .filter(|it| running.contains(it))
-                .unwrap_or(running[0]);
+            let leader = choose_leader(&voters).unwrap();
+            running.retain(|node| !is_cut(leader, *node));
+            let disconnected = placement.replicas.iter().copied().filter(|it| is_cut(leader, *it));
             let learners = Vec::from_iter(placement.read_replicas.iter().map(|it| it.node));
             let healthy_learners =
                 learners.iter().copied().filter(|it| !self.stopped.contains(it)).collect();
@@ -165,6 +180,7 @@ impl Cluster {
                 healthy_voters: running,
                 learners,
                 healthy_learners,
+                disconnected_members: disconnected.collect(),
             };
             if group == GroupId::AUTHORITY {
                 self.health.record_authority(
@@ -352,6 +368,32 @@ fn remove_a_zone_that_was_lost_while_the_authority_grew() {
     cluster.run_for(180);
     assert_eq!(cluster.topology().nodes.len(), 3);
     cluster.assert_replicated(3);
+}
+
+/// With four nodes, no other destination exists. With zones, none is in the same zone.
+#[test]
+fn finish_a_drain_beside_any_cut_link() {
+    const DRAINED: NodeId = NodeId(3);
+    for zones in [&[""; 4][..], &[""; 6], &["a", "b", "c", "a", "b", "c"]] {
+        let staying = (1..=zones.len() as u32).map(NodeId).filter(|node| *node != DRAINED);
+        let pairs = staying.clone().flat_map(|first| staying.clone().map(move |it| [first, it]));
+        for ends in pairs.filter(|[first, second]| first < second) {
+            let mut cluster = Cluster::new(zones);
+            cluster.run_for(5);
+            cluster.cut_link = Some(ends);
+            let drain = CatalogMutation::DrainNode { node: DRAINED, is_draining: true };
+            cluster.catalog.mutate(drain).unwrap();
+            cluster.run_for(20);
+            for (group, voters) in &cluster.voters {
+                let voter_zones = voters.iter().map(|voter| zones[voter.0 as usize - 1]);
+                assert!(
+                    !voters.contains(&DRAINED)
+                        && BTreeSet::from_iter(voter_zones) == zones.iter().copied().collect(),
+                    "zones={zones:?}, ends={ends:?}, group={group}, voters={voters:?}"
+                );
+            }
+        }
+    }
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub struct TimelineClient {
     estimated_floor: (Timestamp, Monotonic),
     /// When every replica was last asked.
     broadcast_at: Option<Monotonic>,
+    /// The batch and the time of the first such broadcast since the latest witnessed one.
+    unwitnessed_broadcast: Option<(u64, Monotonic)>,
     peers: BTreeMap<NodeId, Peer>,
     /// The highest `Peer::reported_until`.
     reporting_until: Monotonic,
@@ -132,6 +134,7 @@ impl TimelineClient {
             wait: None,
             estimated_floor: Default::default(),
             broadcast_at: None,
+            unwitnessed_broadcast: None,
             peers: BTreeMap::new(),
             reporting_until: Monotonic::ZERO,
             hub: HubState::default(),
@@ -292,6 +295,15 @@ impl TimelineClient {
     /// Returns whether a batch is witnessed. Before that, `current_timestamp` is far in the past.
     pub fn is_synchronized(&self) -> bool {
         self.view.witnessed_number > 0
+    }
+
+    fn get_unwitnessed_broadcast(&self) -> Option<(u64, Monotonic)> {
+        self.unwitnessed_broadcast.filter(|(number, _)| *number > self.view.witnessed_number)
+    }
+
+    /// Returns how long this node has been asking the replicas without an answer from a majority.
+    pub fn get_silence(&self, now: Monotonic) -> Duration {
+        now.saturating_sub(self.get_unwitnessed_broadcast().map_or(now, |(_, sent_at)| sent_at))
     }
 
     pub(crate) fn is_replica_started(&self) -> bool {
@@ -460,6 +472,8 @@ impl TimelineClient {
         if is_broadcast_due && !self.view.replicas.is_empty() {
             self.broadcast_at = Some(now.monotonic);
             self.has_open_batch = true;
+            self.unwitnessed_broadcast =
+                self.get_unwitnessed_broadcast().or(Some((self.batch.number + 1, now.monotonic)));
             if !self.is_synchronized() {
                 self.request_floor();
             }
