@@ -21,10 +21,6 @@ def test_remove_no_node_if_removal_is_refused(cluster, is_control):
     assert list_node_states(cluster) == ["active"] * node_count
 
 
-@pytest.mark.known_issue(
-    "a new partition whose voters die before its first election is never repaired: a race",
-    strict=False,
-)
 def test_repair_new_partitions_after_aborted_scale_out(cluster, is_control):
     cluster.start_store("--rebuild-delay", "5s", node_count=6)
     time.sleep(4)

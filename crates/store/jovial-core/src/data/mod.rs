@@ -22,6 +22,7 @@ mod load;
 mod merging;
 mod message;
 mod mirroring;
+mod new_partitions;
 mod outbox;
 mod peers;
 mod reads;
@@ -59,7 +60,7 @@ use crate::control::{
 use crate::frontier::Mirror;
 use crate::gateway::{AdmissionLimits, Deferral, GatewayQueue, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
-use crate::replica::{NodeConfig, Position, ReplicaEvent, ReplicaHost, RestoredState, Trust};
+use crate::replica::{NodeConfig, Position, ReplicaEvent, ReplicaHost, RestoredState};
 use crate::routing::Routes;
 use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
 use crate::{ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
@@ -334,17 +335,15 @@ impl DataPlane {
     /// Runs each leader and proposes its commands. Returns the latest time for the next call.
     fn poll_leaders(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
         let changes = self.link.take_catalog_changes();
-        if changes.as_ref().is_some_and(|changes| changes.is_topology_changed) {
+        // A removed node may lead a partition that has since started again on the nodes of its target.
+        if changes.as_ref().is_some_and(|changes| changes.is_topology_changed)
+            && self.link.catalog().topology().get_node(self.node).is_some()
+        {
             for placement in self.link.catalog().topology().partitions() {
                 self.replicas.set_target(placement.group, placement.into());
             }
         }
-        // This process cannot have forgotten a write to a partition that had none when it started.
-        for group in self.link.take_unused_partitions() {
-            if self.is_initial_voter_missing(group) && self.replicas.vouch_for_replica(group) {
-                tracing::info!(%group, "starting a new partition without all of its voters");
-            }
-        }
+        self.start_unused_partitions();
         let mut deadline = Monotonic::MAX;
         for (id, PartitionReplica { state, leader, reads, .. }) in &mut self.partitions {
             let Some(leader) = leader else { continue };
@@ -414,14 +413,6 @@ impl DataPlane {
         }
     }
 
-    /// Returns whether the local replica of a new partition waits for a voter that it cannot reach.
-    fn is_initial_voter_missing(&self, group: GroupId) -> bool {
-        self.link.catalog().topology().get_group(group).is_some_and(|placement| placement.is_new)
-            && self.replicas.get_status(group).is_some_and(|status| {
-                status.trust == Trust::Unverified && !status.waiting_for.is_empty()
-            })
-    }
-
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
             let (leader, catalog) = (replica.leader.as_mut()?, self.link.catalog());
@@ -439,10 +430,7 @@ impl DataPlane {
             })
         });
         let partitions = partitions.collect();
-        let mut placements = self.link.catalog().topology().partitions().iter();
-        let read_token = placements
-            .any(|it| self.is_initial_voter_missing(it.group))
-            .then(|| self.link.read_token());
+        let read_token = self.has_stalled_partition().then(|| self.link.read_token());
         let loads = self.build_load_reports(now);
         // An earlier cluster version has no dropped tenant, and cannot send the timestamp.
         let dropped_tenant = self.link.catalog().iter_dropped_tenants().next();
@@ -465,7 +453,10 @@ impl Plane for DataPlane {
         let Some(input) = self.routes.filter_input(now.monotonic, input) else { return };
         match input {
             Input::Peer { from, message } => match message {
-                PeerMessage::Replica(message) => self.replicas.handle_message(from, message),
+                PeerMessage::Replica(message) => match self.link.topology().get_node(from) {
+                    Some(_) => self.replicas.handle_message(from, message),
+                    None => self.replicas.handle_unlisted_message(from, message),
+                },
                 PeerMessage::Timeline(message) => {
                     self.link.timeline_mut().handle_message(now, from, &message, outputs)
                 }

@@ -26,6 +26,10 @@ pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 32;
 /// The least that any release has added to the term in a forced recovery.
 pub(crate) const MIN_FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
+/// Added to the term when a group that was never used starts again with one voter. The elections of its
+/// other voters do not reach it, and a state machine does not take it for a forced recovery.
+const RESTARTED_TERM_INCREMENT: u64 = MIN_FORCED_TERM_INCREMENT / 2;
+
 /// Added to the term of a vouched replica. If the operator is wrong, a forgotten term is then not
 /// used again, so replicas that diverge notice it.
 const VOUCHED_TERM_INCREMENT: u64 = 1 << 10;
@@ -542,23 +546,33 @@ impl Replica {
         is_stuck
     }
 
-    /// Returns whether a forced recovery has left this replica the only voter of a group that
-    /// should have more. An unknown target counts as a larger one.
+    /// Returns whether a forced recovery or `restart_alone` has left this replica the only voter of a
+    /// group that should have more. An unknown target counts as a larger one.
     pub fn is_sole_survivor(&self) -> bool {
         let RaftCore { term, membership, target, .. } = &self.raft.core;
-        *term >= MIN_FORCED_TERM_INCREMENT
+        *term >= RESTARTED_TERM_INCREMENT
             && membership.voters.len() == 1
             && target.voters.len() != 1
     }
 
     /// Declares the whole local log and `command` committed, and this replica the only voter. Refuses if the group has a leader.
     pub fn force_sole_voter(&mut self, command: Option<Bytes>) -> bool {
+        self.become_sole_voter(FORCED_TERM_INCREMENT, command)
+    }
+
+    /// Like `force_sole_voter`, for a group that has nothing to lose.
+    pub fn restart_alone(&mut self) -> bool {
+        self.raft.core.term < RESTARTED_TERM_INCREMENT
+            && self.become_sole_voter(RESTARTED_TERM_INCREMENT, None)
+    }
+
+    fn become_sole_voter(&mut self, term_increment: u64, command: Option<Bytes>) -> bool {
         let core = &self.raft.core;
         let is_usable = self.is_running() && core.corruption != Corruption::Checkpoint;
         if !is_usable || self.raft.get_leader().is_some() || core.log.last().index == 0 {
             return false;
         }
-        let (term, mut index) = (core.term + FORCED_TERM_INCREMENT, core.log.last().index + 1);
+        let (term, mut index) = (core.term + term_increment, core.log.last().index + 1);
         tracing::warn!(group = %core.group, term, index, "forcing this replica to be the only voter");
         self.raft.become_follower(term);
         let core = &mut self.raft.core;

@@ -399,6 +399,19 @@ impl ReplicaHost {
         self.replicas.activate(group).is_some_and(Replica::accept_vouching)
     }
 
+    /// Makes the local replica the only voter of `group`, which must never have been used, and whose other
+    /// voters must have left the cluster. Returns `false` if it has a leader, or has done so before.
+    pub fn restart_alone(&mut self, group: GroupId) -> bool {
+        self.replicas.activate(group).is_some_and(Replica::restart_alone)
+    }
+
+    /// Like `handle_message`, for a node that may have left the cluster. It gets no answer to an earlier
+    /// term: two voters that a sole voter has replaced would learn its term, and elect a leader above it.
+    pub fn handle_unlisted_message(&mut self, from: NodeId, mut message: ReplicaMessage) {
+        message.messages.retain(|it| it.term >= self.get_term(it.group));
+        self.handle_message(from, message);
+    }
+
     /// Returns whether writes to `group` must wait, because they would be committed on the one disk
     /// that a forced recovery has left.
     pub fn is_sole_survivor(&self, group: GroupId) -> bool {

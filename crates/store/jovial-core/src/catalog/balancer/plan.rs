@@ -124,6 +124,10 @@ impl<'a> Plan<'a> {
         }
     }
 
+    pub fn count_collections(&self, group: GroupId) -> usize {
+        self.view.count_partition(group)
+    }
+
     pub fn get_cost(&self, node: NodeId) -> NodeCost {
         self.costs.get(&node).copied().unwrap_or_default()
     }

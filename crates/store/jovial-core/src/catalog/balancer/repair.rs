@@ -18,10 +18,39 @@ impl Plan<'_> {
         let active_count = active.count();
         let zone_count = count_zones(&self.topology, &self.usable);
         for group in (0..self.topology.groups.len() as u32).map(GroupId) {
-            let Some(report) = self.get_report(group) else { continue };
+            let Some(report) = self.get_report(group) else {
+                self.replace_removed_founders(group, active_count);
+                continue;
+            };
             self.repair_replicas(report, get_replica_count(group, active_count), zone_count);
             self.repair_leader(report);
         }
+    }
+
+    /// Gives other voters to a partition that has lost all of its own before its first report. No node
+    /// of the cluster has a replica of it, and it has never had a collection.
+    fn replace_removed_founders(&mut self, group: GroupId, active_count: usize) {
+        let placement = self.get_placement(group);
+        if !group.is_partition()
+            || !placement.is_new
+            || self.count_collections(group) > 0
+            || placement.replicas.iter().any(|node| self.topology.get_node(*node).is_some())
+        {
+            return;
+        }
+        let mut replicas = Vec::new();
+        for _ in 0..get_replica_count(group, active_count) {
+            let Some(node) = self.choose_destination(group, &replicas, None) else { return };
+            replicas.push(node);
+        }
+        let preferred_leader = replicas[0];
+        replicas.sort_unstable();
+        self.messages.push(format!(
+            "partition {group}: starting on other nodes (all its nodes were removed before its first election)"
+        ));
+        self.edit_placement(group, |placement| {
+            (placement.replicas, placement.preferred_leader) = (replicas, preferred_leader);
+        });
     }
 
     fn repair_replicas(&mut self, report: &GroupReport, expected_count: usize, zone_count: usize) {

@@ -14,7 +14,7 @@ use super::loads::{HOT_RATIO, PartitionCost};
 use crate::Monotonic;
 use crate::catalog::DEFAULT_REBUILD_DELAY;
 use crate::catalog::health::ClusterHealth;
-use crate::catalog::placement::count_in_zone;
+use crate::catalog::placement::{count_in_zone, count_zones};
 use crate::catalog::state::{Action, Maintenance};
 use crate::catalog::tests::TestCatalog;
 use crate::control::{
@@ -368,6 +368,31 @@ fn remove_a_zone_that_was_lost_while_the_authority_grew() {
     cluster.run_for(180);
     assert_eq!(cluster.topology().nodes.len(), 3);
     cluster.assert_replicated(3);
+}
+
+#[test]
+fn start_a_new_partition_elsewhere_once_all_its_nodes_are_removed() {
+    let mut cluster = Cluster::new(&["a", "b", "c", "a"]);
+    cluster.run_for(5);
+    let mut topology = cluster.topology().clone();
+    let group = GroupId(topology.groups.len() as u32);
+    let mut placement = topology.groups.last().unwrap().clone();
+    (placement.group, placement.is_new) = (group, true);
+    topology.groups.push(placement);
+    for (replicas, is_replaced) in [([4, 8, 9], false), ([7, 8, 9], true)] {
+        topology.groups.last_mut().unwrap().replicas = replicas.map(NodeId).to_vec();
+        topology.version = cluster.topology().version;
+        let changed = Some((topology.clone(), Vec::new()));
+        let maintenance = Maintenance { topology: changed, ..Default::default() };
+        cluster.catalog.apply(Action::Maintain(maintenance)).unwrap();
+        let view = &cluster.catalog.state.view;
+        let planned = cluster.balancer.plan_topology(cluster.now, view, &cluster.health);
+        let planned = planned.map_or(view.topology().clone(), |(topology, _)| topology);
+        let placement = planned.get_group(group).unwrap();
+        let is_listed = placement.replicas.iter().all(|it| planned.get_node(*it).is_some());
+        assert!(placement.is_new && is_listed == is_replaced, "{placement:?}");
+        assert!(!is_replaced || count_zones(&planned, &placement.replicas) == 3, "{placement:?}");
+    }
 }
 
 /// With four nodes, no other destination exists. With zones, none is in the same zone.

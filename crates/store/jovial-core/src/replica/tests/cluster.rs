@@ -45,6 +45,8 @@ pub struct Cluster {
     delayed: VecDeque<Vec<(u32, u32, ReplicaMessage)>>,
     /// The nodes that are not polled.
     pub paused: Vec<u32>,
+    /// The nodes that the others' topology lacks.
+    pub unlisted: Vec<u32>,
     pub transfers: Vec<(u32, u32, SnapshotId)>,
     pub snapshots: Vec<Checkpoint>,
     target: GroupTarget,
@@ -63,6 +65,15 @@ pub fn has_entry(message: &ReplicaMessage, data: &str) -> bool {
 impl Cluster {
     /// Returns a cluster in which node 1 leads `voters`.
     pub fn start(voters: &[u32]) -> Self {
+        let mut cluster = Self::new(voters);
+        cluster.run_for(5000);
+        cluster.set_target(voters, false);
+        assert_eq!(cluster.find_leader(), Some(1));
+        cluster
+    }
+
+    /// Returns a cluster in which `voters` have yet to hold their first election.
+    pub fn new(voters: &[u32]) -> Self {
         let mut cluster = Self {
             now: Monotonic::ZERO,
             nodes: BTreeMap::new(),
@@ -70,6 +81,7 @@ impl Cluster {
             extra_delay_millis: 0,
             delayed: VecDeque::new(),
             paused: Vec::new(),
+            unlisted: Vec::new(),
             transfers: Vec::new(),
             snapshots: Vec::new(),
             target: GroupTarget::default(),
@@ -79,9 +91,6 @@ impl Cluster {
         (1..=voters.len().max(4) as u32)
             .for_each(|id| cluster.start_node(id, GroupLog::default(), None));
         cluster.set_target(voters, true);
-        cluster.run_for(5000);
-        cluster.set_target(voters, false);
-        assert_eq!(cluster.find_leader(), Some(1));
         cluster
     }
 
@@ -175,7 +184,10 @@ impl Cluster {
                 if let Some(node) =
                     self.nodes.get_mut(&to).filter(|_| is_delivered(from, to, &message))
                 {
-                    node.host.handle_message(NodeId(from), message);
+                    match self.unlisted.contains(&from) && !self.unlisted.contains(&to) {
+                        true => node.host.handle_unlisted_message(NodeId(from), message),
+                        false => node.host.handle_message(NodeId(from), message),
+                    }
                 }
             }
             for (from, to, snapshot) in std::mem::take(&mut self.transfers) {

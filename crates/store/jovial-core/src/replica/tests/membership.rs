@@ -3,7 +3,7 @@ use jovial_types::NodeId;
 
 use super::cluster::{Cluster, GROUP, has_entry};
 use crate::replica::membership::Membership;
-use crate::replica::{Entry, EntryKind, GroupLog, ReplicaState, Trust};
+use crate::replica::{Entry, EntryKind, GroupLog, GroupTarget, ReplicaState, Trust};
 
 /// Returns a cluster of voters 1 to 3, whose leader has just appended the promotion of node 4.
 /// Node 2 is to be removed next.
@@ -254,4 +254,26 @@ fn force_the_longest_log_without_the_removed_voter_beside_a_damaged_log() {
     assert!(cluster.get_node(4).host.force_sole_voter(GROUP));
     cluster.run_without(10_000, 2);
     [1, 3, 4].iter().for_each(|id| assert_eq!(cluster.nodes[id].commands, ["first"]));
+}
+
+/// Nodes 2 and 3 start the group without node 1, are removed from the cluster, and return.
+#[test]
+fn keep_a_restarted_group_when_its_removed_voters_return() {
+    let mut cluster = Cluster::new(&[1, 2, 3]);
+    assert!([2, 3].into_iter().all(|id| cluster.get_node(id).host.vouch_for_replica(GROUP)));
+    cluster.run_without(3000, 1);
+    assert!(cluster.find_leader().is_some_and(|leader| leader != 1));
+    cluster.unlisted = vec![2, 3];
+    assert!(cluster.get_node(1).host.restart_alone(GROUP));
+    cluster.run_without(1000, 1);
+    assert!(cluster.get_node(1).host.is_sole_survivor(GROUP));
+    let voters = vec![NodeId(1), NodeId(4)];
+    cluster.get_node(1).host.set_target(GROUP, GroupTarget { voters, ..GroupTarget::default() });
+    cluster.run_without(1000, 1);
+    cluster.run_filtered(5000, |from, to, _| from + to == 5);
+    assert!(!cluster.get_node(1).host.is_sole_survivor(GROUP));
+    cluster.propose("kept");
+    cluster.run_for(5000);
+    assert_eq!(cluster.find_leader(), Some(1));
+    assert!([1, 4].iter().all(|id| cluster.nodes[id].commands == ["kept"]));
 }
