@@ -139,7 +139,7 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
 async fn run_simulation(
     seed: u64,
     selection: Selection,
-    modify_scenario: impl FnOnce(&mut Scenario),
+    modify_scenario: Box<dyn FnOnce(&mut Scenario) + '_>,
     history: &History,
 ) -> Summary {
     jovial_client::seed_current_thread(seed);
@@ -184,6 +184,16 @@ pub fn run_modified_seed(
     seed: u64,
     selection: Selection,
     modify_scenario: impl FnOnce(&mut Scenario),
+) -> Summary {
+    run_and_check_seed(seed, selection, Box::new(modify_scenario))
+}
+
+/// It is not generic, so that each test binary need not compile the whole simulation again.
+#[inline(never)]
+fn run_and_check_seed(
+    seed: u64,
+    selection: Selection,
+    modify_scenario: Box<dyn FnOnce(&mut Scenario) + '_>,
 ) -> Summary {
     let history = History::default();
     let summary =
