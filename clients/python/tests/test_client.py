@@ -455,7 +455,6 @@ def test_answer_call_beside_throttled_streams(cluster: Cluster, table: str) -> N
             stream.cancel()
 
 
-@pytest.mark.xfail(raises=jovial.OverloadedError, strict=True, reason="a stream is not repeated")
 def test_retry_stream_at_write_rate(cluster: Cluster, table: str) -> None:
     def set_write_rate(rate: str) -> None:
         command = [str(BINARY), "tenant", "set-quota", table.partition("/")[0], "--write-rate"]

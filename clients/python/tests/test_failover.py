@@ -244,11 +244,9 @@ def test_repeat_large_transaction_through_second_session(cluster: Cluster, table
         next(stream for stream in streams if not stream.done()).cancel()
         with jovial.Client(cluster.sessions[0]) as first:
             first.describe_collection(table)
-        with pytest.raises(jovial.OverloadedError), writer.transaction() as transaction:
-            write_large_rows(transaction, table)
         with writer.transaction() as transaction:
             write_large_rows(transaction, table)
-        assert read_keys(writer, table)
+        assert {row.count for row in writer.read(table).rows} == {1}
 
 
 def test_resume_listens_after_session_is_terminated() -> None:

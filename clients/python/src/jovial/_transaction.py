@@ -8,13 +8,22 @@ from types import TracebackType
 from typing import Self
 
 from jovial._connection import Route, Session, assume_no_effect
-from jovial._errors import CompactedError, IndeterminateError, InvalidError, JovialError
+from jovial._errors import (
+    CompactedError,
+    IndeterminateError,
+    InvalidError,
+    JovialError,
+    OverloadedError,
+)
 from jovial._writes import Writes
 from jovial.v1 import session_pb2 as api
 
 STREAM_POLL_INTERVAL_SECS = 0.1
 HEARTBEAT_INTERVAL_SECS = 10.0
 """Well below the 60 s after which a session ends a stream that sends nothing."""
+MAX_KEPT_BYTES = 16 << 20
+"""A stream is repeated after a refusal for load only within this size. It exceeds what is in
+transit when the session stores the first rows, after which the session itself waits."""
 
 
 class _CommitStream:
@@ -92,6 +101,8 @@ class Transaction(Writes):
         )
         super().__init__(self._request.part)
         self._stream: _CommitStream | None = None
+        self._kept_requests: list[api.CommitStreamRequest] = []
+        self._streamed_bytes = 0
         self._has_failed_write = False
         self._is_outcome_unknown = False
         self._timestamp: int | None = None
@@ -122,6 +133,7 @@ class Transaction(Writes):
     def abort(self) -> None:
         """Discards the transaction, unless it has committed."""
         self._is_finished = True
+        self._kept_requests.clear()
         if self._stream is not None:
             self._stream.close()
 
@@ -194,22 +206,56 @@ class Transaction(Writes):
         try:
             self._complete_part()
             if self._stream is None:
-                # The parts are not kept, so a refusal cannot be answered as in `_commit_at_once`.
+                # A large stream cannot be repeated with the date, as in `_commit_at_once`.
                 self._date_generated_key()
-                self._stream = _CommitStream(
-                    self._route.find_live_session(), lambda: self._part_bytes
-                )
-            if not self._stream.send_part(self._request):
-                # Raises, unless the call ended early because the key is a duplicate.
-                self._stream.wait_for_response()
+                self._open_stream(self._route.find_live_session())
+            self._stream_request()
         except BaseException as error:
             self.abort()
             self._has_failed_write = True
             if isinstance(error, JovialError):
                 raise assume_no_effect(error) from None
             raise
+        self._streamed_bytes += self._request.ByteSize()
+        self._kept_requests.append(self._request)
+        if self._streamed_bytes > MAX_KEPT_BYTES:
+            self._kept_requests.clear()
         self._request = api.CommitStreamRequest()
         self._part, self._part_bytes = self._request.part, 0
+
+    def _open_stream(self, session: Session) -> None:
+        self._stream = _CommitStream(session, lambda: self._part_bytes)
+
+    def _stream_request(self) -> api.CommitResponse | None:
+        """Sends `_request`, and returns the response if the call has ended.
+
+        After a refusal for load, it sends the kept requests again in a new call, until the timeout.
+        """
+        refusals: list[OverloadedError] = []
+
+        def send_requests(*requests: api.CommitStreamRequest) -> api.CommitResponse | None:
+            assert self._stream is not None
+            if all(map(self._stream.send_part, requests)) and not self._request.is_last:
+                return None
+            # An early end is an error, unless the key is a duplicate.
+            return self._stream.wait_for_response()
+
+        def repeat_stream(session: Session, _: float) -> api.CommitResponse | None:
+            if refusals:
+                # `retry` then waits as the first refusal asks.
+                raise refusals.pop()
+            assert self._stream is not None
+            self._stream.close()
+            self._open_stream(session)
+            return send_requests(*self._kept_requests, self._request)
+
+        try:
+            return send_requests(self._request)
+        except OverloadedError as error:
+            if self._streamed_bytes > MAX_KEPT_BYTES:
+                raise
+            refusals.append(error)
+        return self._route.retry(repeat_stream, (OverloadedError,))
 
     def _commit_at_once(self) -> api.CommitResponse:
         may_have_committed = False
@@ -232,14 +278,14 @@ class Transaction(Writes):
             raise
 
     def _commit_stream(self) -> api.CommitResponse:
-        assert self._stream is not None
         self._route.check_lease()
         self._request.is_last = True
-        self._stream.send_part(self._request)
         try:
-            return self._stream.wait_for_response()
+            response = self._stream_request()
         except IndeterminateError as error:
             return self._resolve_outcome(error)
+        assert response is not None
+        return response
 
     def _resolve_outcome(self, cause: JovialError) -> api.CommitResponse:
         """Makes the outcome final after an unanswered attempt. Raises `cause` if it failed."""
