@@ -284,7 +284,6 @@ async fn refuse_passed_time_that_lost_append_answered_in_advance() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the intact collection is not described")]
 async fn describe_intact_collection_beside_refused_one() {
     let mut fleet = start_fleet().await;
     run_jovial(&fleet, &["collection", "create", "t/refused"]).expect_success();

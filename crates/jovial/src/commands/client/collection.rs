@@ -274,10 +274,17 @@ fn print_summaries(
 
 async fn show_collections(client: &Client, names: &[String], output: Output) -> anyhow::Result<()> {
     let collections = super::resolve_distinct(client, names).await?;
-    let descriptions = client.describe_collections(&collections).await?;
-    let view_ids = list_view_ids(client, &collections).await;
-    let mut records = Vec::new();
-    for (collection, description) in collections.iter().zip(descriptions) {
+    let (descriptions, view_ids) =
+        tokio::join!(describe_available(client, &collections), list_view_ids(client, &collections));
+    let (mut records, mut failure) = (Vec::new(), None);
+    for (collection, description) in collections.iter().zip(descriptions?) {
+        let description = match description {
+            Ok(description) => description,
+            Err(error) => {
+                failure.get_or_insert(error);
+                continue;
+            }
+        };
         let CollectionDescription { since, upper, retention, metadata_version, metadata, .. } =
             description;
         records.push(Details {
@@ -301,7 +308,7 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
         "METADATA VERSION",
         "METADATA",
     ];
-    Ok(output.print_table(&records, header, |details| {
+    let format_row = |details: &Details| {
         [
             details.summary.name.into(),
             details.summary.format_kind(),
@@ -313,5 +320,31 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
             details.metadata_version.to_string(),
             super::format_text(&details.metadata),
         ]
-    })?)
+    };
+    if !records.is_empty() {
+        output.print_table(&records, header, format_row)?;
+    }
+    Ok(failure.map_or(Ok(()), Err)?)
+}
+
+/// Describes `collections` together, or else separately, since one that is refused or whose partition is
+/// down fails a whole description.
+async fn describe_available(
+    client: &Client,
+    collections: &[Collection],
+) -> Result<Vec<Result<CollectionDescription, Error>>, Error> {
+    let attempt_count = if collections.len() > 1 { 2 } else { 1 };
+    let client = &client.with_timeout(client.timeout() / attempt_count);
+    match client.describe_collections(collections).await {
+        Err(error) if error.kind == ErrorKind::Unavailable && attempt_count > 1 => {
+            let describe = async |collection: &Collection| {
+                client.describe_collection(collection).await.map_err(|error| {
+                    let message = format!("cannot describe {collection}: {}", error.message);
+                    Error { message, ..error }
+                })
+            };
+            Ok(futures::future::join_all(collections.iter().map(describe)).await)
+        }
+        result => Ok(result?.into_iter().map(Ok).collect()),
+    }
 }
