@@ -246,7 +246,7 @@ def test_repeat_large_transaction_through_second_session(cluster: Cluster, table
             first.describe_collection(table)
         with writer.transaction() as transaction:
             write_large_rows(transaction, table)
-        assert {row.count for row in writer.read(table).rows} == {1}
+        assert {row.row_count for row in writer.read(table).rows} == {1}
 
 
 def test_resume_listens_after_session_is_terminated() -> None:
