@@ -31,6 +31,8 @@ pub(crate) enum ArchiveTask {
     Overflow,
     /// The disk is nearly full, so the group's archive is dropped if it has one.
     FreeSpace,
+    /// An erasure waits for the files of the group's archive, which is dropped if it has one.
+    Erase,
     Load {
         first_index: u64,
     },
@@ -90,7 +92,8 @@ impl Archives {
                 result
             }
             ArchiveTask::Overflow => Err(StorageError::Aborted("the disk is too slow".into())),
-            ArchiveTask::FreeSpace if !self.0.contains_key(&group) => return,
+            ArchiveTask::FreeSpace | ArchiveTask::Erase if !self.0.contains_key(&group) => return,
+            ArchiveTask::Erase => Err(StorageError::Aborted("a tenant is being erased".into())),
             ArchiveTask::FreeSpace => Err(StorageError::Aborted("the disk is nearly full".into())),
             ArchiveTask::Load { first_index } => (self.0.entry(group).or_default())
                 .load(shared, group, first_index)

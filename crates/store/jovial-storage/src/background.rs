@@ -193,13 +193,22 @@ fn run_deletions(shared: &Arc<Shared>, stop: &StopSignal) {
         let pause = || {
             stop.sleep(TRUNCATION_PAUSE);
         };
-        if let Err(error) = delete_file(&shared.store, name, pause) {
-            tracing::error!(%name, %error, "cannot delete an obsolete file until the next start");
-        }
+        delete_obsolete_file(&shared.store, name, pause);
     }
 }
 
-pub(crate) fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -> io::Result<()> {
+/// Leaves a failure to [`FileStore::retry_deletions`].
+pub(crate) fn delete_obsolete_file(store: &FileStore, name: FileName, pause: impl Fn()) {
+    if let Err(error) = delete_file(store, name, pause) {
+        let mut failed_deletions = store.failed_deletions.lock();
+        if failed_deletions.is_empty() {
+            tracing::error!(%name, %error, "the deletion of a file failed and will be retried");
+        }
+        failed_deletions.push(name);
+    }
+}
+
+fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -> io::Result<()> {
     let name = name.to_string();
     // The name goes first, so that a copy of the directory has no truncated file.
     ignore_not_found(store.directory.open_file(&name).and_then(|file| {
@@ -220,6 +229,7 @@ pub(crate) fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -
 
 fn run_reclamation(shared: &Arc<Shared>, stop: &StopSignal) {
     while stop.sleep(RECLAIM_INTERVAL) {
+        shared.store.retry_deletions();
         reclaim_dropped_space(shared, || {
             stop.sleep(TRUNCATION_PAUSE);
         });

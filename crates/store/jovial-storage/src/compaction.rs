@@ -54,7 +54,7 @@ pub(crate) struct Compaction {
     inputs: Version,
     is_full: bool,
     estimated_bytes: u64,
-    written_bytes: Arc<AtomicU64>,
+    pub written_bytes: Arc<AtomicU64>,
     /// The input that it may consume beyond its share of the engine's rate.
     pub extra_bytes_per_sec: u64,
 }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use crate::archive::ArchiveTask;
 use crate::engine::Shared;
 use crate::file_store::FileName;
 use crate::group::Group;
@@ -42,8 +43,12 @@ impl Erasure {
         let mut names = BTreeSet::from_iter(directory.list_files()?);
         names.retain(|name| matches!(FileName::parse(name), Some(FileName::Batch(..))));
         let remaining_files = self.remaining_files.get_or_insert_with(|| {
-            // An interrupted transfer would keep its files for minutes.
-            groups.iter().for_each(|group| drop(group.incoming_snapshot.lock().take()));
+            // An interrupted transfer would keep its files for minutes, and an archive for as long
+            // as its follower is down.
+            for group in &groups {
+                drop(group.incoming_snapshot.lock().take());
+                self.shared.archive_queue.push(group.id, ArchiveTask::Erase);
+            }
             names.clone()
         });
         remaining_files.retain(|name| names.contains(name));

@@ -93,6 +93,8 @@ pub(crate) struct FileStore {
     /// The files to delete. It has at most one entry for each file on disk.
     pub obsolete_files: Receiver<FileName>,
     obsolete_sender: Sender<FileName>,
+    /// The obsolete files whose deletion has failed, until `retry_deletions`.
+    pub failed_deletions: Mutex<Vec<FileName>>,
     /// The threads that wait for a read of a file, and since when.
     pub active_reads: Mutex<Vec<(ThreadId, Instant)>>,
     descriptors: Cache<FileId, Arc<dyn OpenFile>>,
@@ -115,10 +117,18 @@ impl FileStore {
             tuning,
             obsolete_files,
             obsolete_sender,
+            failed_deletions: Mutex::default(),
             active_reads: Mutex::default(),
             descriptors,
             blocks,
         })
+    }
+
+    /// Returns `failed_deletions` to `obsolete_files`.
+    pub fn retry_deletions(&self) {
+        for name in self.failed_deletions.lock().drain(..) {
+            self.obsolete_sender.send(name).expect("the store owns the receiver");
+        }
     }
 
     pub fn cache_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! The periodic decisions: which groups need a checkpoint or a compaction, and write pressure.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -86,11 +86,18 @@ pub(crate) struct Scheduler {
     groups: BTreeMap<GroupId, GroupHistory>,
     /// When the rate of compaction was last set, and the bytes ingested until then.
     last_rate_update: Option<(Instant, u64)>,
+    /// The `written_bytes` of the compaction that [`Self::plan_priority_compaction`] began last.
+    priority_compaction: Weak<AtomicU64>,
 }
 
 impl Scheduler {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, groups: BTreeMap::new(), last_rate_update: None }
+        Self {
+            shared,
+            groups: BTreeMap::new(),
+            last_rate_update: None,
+            priority_compaction: Weak::new(),
+        }
     }
 
     /// Updates the write pressure and requests checkpoints. Returns the compactions to run, which
@@ -105,13 +112,45 @@ impl Scheduler {
         self.update_compaction_rate(now, &usage);
         self.relieve_memory(now, std::mem::take(&mut usage.unrequested));
 
+        let priority_compaction = self.plan_priority_compaction(now, &mut usage, space);
         let mut due: Vec<_> =
             self.groups.values_mut().filter(|history| history.next_review <= now).collect();
         due.sort_by_cached_key(|history| {
             std::cmp::Reverse(history.group.state.lock().version.batches.len())
         });
         let shared = &self.shared;
-        due.into_iter().filter_map(|due| due.review(shared, now, &mut usage, space)).collect()
+        let others = due.into_iter().filter_map(|due| due.review(shared, now, &mut usage, space));
+        priority_compaction.into_iter().chain(others).collect()
+    }
+
+    /// Gives a free thread to a group that an erasure waits for, or else to the idle group that has
+    /// waited longest for a review. Steady writes keep a backlog, so the order by the number of files
+    /// would never reach either. Only one such compaction runs at a time.
+    fn plan_priority_compaction(
+        &mut self,
+        now: Instant,
+        usage: &mut Usage,
+        space: DiskSpace,
+    ) -> Option<Compaction> {
+        if usage.compaction_count >= COMPACTION_THREAD_COUNT
+            || self.priority_compaction.strong_count() > 0
+        {
+            return None;
+        }
+        let shared = &self.shared;
+        let due = self.groups.values_mut().filter(|history| history.next_review <= now);
+        let candidates = due.filter_map(|history| {
+            let needs_erasure = plan_erasure(&history.group.state.lock(), |_| true).is_some();
+            let is_starved = history.is_idle(shared, now)
+                && now >= history.next_review + shared.store.tuning.idle_delay;
+            (needs_erasure || is_starved).then_some((needs_erasure, history))
+        });
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|(needs_erasure, history)| (!needs_erasure, history.next_review));
+        let compaction =
+            candidates.into_iter().find_map(|(_, it)| it.review(shared, now, usage, space))?;
+        self.priority_compaction = Arc::downgrade(&compaction.written_bytes);
+        Some(compaction)
     }
 
     /// Returns whether no group has been written lately, and no write waits for the next tick.
@@ -311,8 +350,8 @@ impl GroupHistory {
         }
         let (input_ids, estimated_bytes) = full_merge
             .or(rewrite.filter(|_| state.compactions.is_empty()))
-            .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
             .or_else(|| plan_erasure(&state, is_admitted))
+            .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
             .or_else(|| plan_format_upgrade(&state).filter(is_admitted))?;
         (state.generation == generation).then(|| {
             usage.add_compaction(estimated_bytes, 0);

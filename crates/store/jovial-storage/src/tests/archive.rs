@@ -149,3 +149,13 @@ fn keep_archive_until_the_disk_is_nearly_full() {
     fixture.node.run_background(1);
     assert_eq!(fixture.load(1), None);
 }
+
+#[test]
+fn drop_archive_that_an_erasure_waits_for() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.run(build_archive_command(1..10)).is_none());
+    let mut erasure = fixture.node.engine.begin_erasure();
+    assert!(!erasure.check_completion().unwrap());
+    assert!(fixture.load(1).is_none());
+    assert!(erasure.check_completion().unwrap());
+}

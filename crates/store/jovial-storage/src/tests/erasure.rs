@@ -1,9 +1,9 @@
 //! After an erasure, no file has the bytes of a dropped row.
 
 use jovial_core::storage::StorageCommand;
-use jovial_types::{CollectionId, Row, Timestamp};
+use jovial_types::{CollectionId, GroupId, Row, Timestamp};
 
-use super::harness::{TestEngine, get_default_tuning};
+use super::harness::{TABLE, TestEngine, create_checkpoint, get_default_tuning};
 use crate::Erasure;
 use crate::file_system::Directory;
 
@@ -95,4 +95,60 @@ fn omit_dropped_runs_from_a_snapshot_and_discard_an_interrupted_one() {
     receiver.run_flushes();
     assert!(has_secret(&sender) && !has_secret(&receiver));
     assert_eq!(receiver.count_rows(10), 3000);
+}
+
+#[test]
+fn finish_erasure_after_a_failed_deletion() {
+    let mut node = create_replica();
+    drop_table(&node);
+    let mut erasure = node.engine.begin_erasure();
+    assert!(!erasure.check_completion().unwrap());
+    for compaction in node.plan_compactions() {
+        compaction.run(&node.engine.shared, || true).unwrap();
+    }
+    while node.run_flush_step().is_some() {}
+    node.disk.lock().operations_until_failure = Some(0);
+    node.delete_obsolete_files();
+    assert_eq!(node.engine.shared.store.failed_deletions.lock().len(), 3);
+    node.disk.lock().operations_until_failure = None;
+    assert!(run_erasure(&mut node, &mut erasure));
+    assert!(!has_secret(&node));
+}
+
+/// Keeps a backlog of merges in three other groups, of which one ends in each second. Returns whether
+/// `is_done` holds within 30 s.
+fn run_beside_backlog(node: &mut TestEngine, mut is_done: impl FnMut() -> bool) -> bool {
+    let mut running = std::collections::VecDeque::new();
+    (0..30u32).any(|second| {
+        for (group, index) in (3..6).flat_map(|id| (0..8).map(move |index| (GroupId(id), index))) {
+            let key = (second * 8 + index).to_be_bytes();
+            let rows = [Row { key: &key, value: &[7; 96], diff: 1 }].into_iter().collect();
+            let (collection, timestamp) = (TABLE, Timestamp(10));
+            node.engine.execute(group, StorageCommand::Write { collection, timestamp, rows });
+            node.engine.execute(group, StorageCommand::Checkpoint(create_checkpoint(1)));
+            node.run_flushes();
+        }
+        running.extend(node.plan_compactions());
+        running.pop_front().unwrap().run(&node.engine.shared, || true).unwrap();
+        node.run_flushes();
+        is_done()
+    })
+}
+
+#[test]
+fn finish_erasure_beside_a_backlog_of_merges() {
+    let mut node = create_replica();
+    drop_table(&node);
+    let mut erasure = node.engine.begin_erasure();
+    assert!(run_beside_backlog(&mut node, || erasure.check_completion().unwrap()));
+    assert!(!has_secret(&node));
+}
+
+#[test]
+fn merge_idle_group_with_garbage_beside_a_backlog_of_merges() {
+    let mut node = create_replica();
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.write_checkpoint(2);
+    let group = node.engine.shared.get_group(super::harness::GROUP);
+    assert!(run_beside_backlog(&mut node, || group.state.lock().version.batches.len() == 1));
 }

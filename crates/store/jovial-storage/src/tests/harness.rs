@@ -86,8 +86,7 @@ impl TestEngine {
     pub fn delete_obsolete_files(&self) {
         let store = &self.engine.shared.store;
         for name in store.obsolete_files.try_iter() {
-            // After an injected failure, the file stays until the next start.
-            let _ = crate::background::delete_file(store, name, || {});
+            crate::background::delete_obsolete_file(store, name, || {});
         }
     }
 
@@ -152,6 +151,7 @@ impl TestEngine {
             }
             self.run_flushes();
             self.maintain_key_indexes();
+            self.engine.shared.store.retry_deletions();
             crate::holes::reclaim_dropped_space(&self.engine.shared, || {});
         }
     }
