@@ -27,8 +27,6 @@ The tail copy needed its own step: a short record leaves the later sectors of a 
 - **A watch** selected changes by the tenant's id, so one that was late would have missed the drops of an erased tenant. It selects by name.
 - **Another tenant's view** can be a copy of the rows, so it blocks the drop.
 
-**Open.** A write to a deleted collection is logged before it is refused, so a writer that goes on after the erasure puts its new rows in the log.
-
 ## Usage for billing
 
 The load meters that drive the balancer are 32-bit floats that decay, so they cannot be billed. Bytes are counted separately, as integers: writes by the leader from the effects that it applies, so

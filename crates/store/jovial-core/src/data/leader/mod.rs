@@ -7,6 +7,7 @@ mod export_backlog;
 mod losses;
 mod moves;
 mod proposals;
+mod redaction;
 mod rounds;
 mod state_limits;
 mod usage;

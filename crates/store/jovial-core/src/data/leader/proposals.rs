@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use super::Context;
 use super::closing::{CLOSING_MARGIN, StartBarrier, get_revealed_closed};
 use super::descriptions::{DescriptionQuery, WaitingDescriptions};
+use super::redaction::redact_command;
 use super::rounds::CompactionRounds;
 use crate::data::PartitionResponse;
 use crate::data::merging::MemberResponder;
@@ -566,6 +567,7 @@ impl Proposals {
             let Some(mut proposal) = self.take_proposal(context, partition, &commands) else {
                 break;
             };
+            redact_command(&mut proposal.command, partition, self.iter_proposed(&commands));
             if let Command::Transaction(transaction) = &mut proposal.command {
                 // A stripped transaction that is queued again must keep its `conflict`.
                 if transaction.is_conditional
@@ -785,7 +787,7 @@ fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
 mod tests {
     use jovial_proto::LeaseToken;
     use jovial_proto::control::Predecessor;
-    use jovial_proto::data::{Attempt, Mutation, Precondition, TransactionPart};
+    use jovial_proto::data::{Append, Attempt, Mutation, Precondition, TransactionPart};
     use jovial_types::{CollectionKind, KeyRange, LeaseId, Row, Rows};
 
     use super::*;
@@ -794,37 +796,41 @@ mod tests {
 
     const TABLE: CollectionId = CollectionId(1);
 
+    fn create_placement() -> Placement {
+        Placement {
+            name: "tenant/table".into(),
+            kind: CollectionKind::Table,
+            retention: Duration::ZERO,
+            is_dropped: false,
+            is_hidden: false,
+            role: PlacementRole::Owner(None),
+            move_count: 0,
+            arrival: None,
+            predecessor: Predecessor::None,
+            savepoint_since: None,
+            naming: None,
+        }
+    }
+
     /// A leader of `TABLE` whose entries commit at once, and whose monotonic clock is constant.
     struct Fixture {
         partition: Partition,
         proposals: Proposals,
+        last_entry: Bytes,
     }
 
     impl Fixture {
         fn new() -> Self {
-            let placement = Placement {
-                name: "tenant/table".into(),
-                kind: CollectionKind::Table,
-                retention: Duration::ZERO,
-                is_dropped: false,
-                is_hidden: false,
-                role: PlacementRole::Owner(None),
-                move_count: 0,
-                arrival: None,
-                predecessor: Predecessor::None,
-                savepoint_since: None,
-                naming: None,
-            };
             let (partition, proposals) = (Partition::default(), Proposals::new(Timestamp::MIN, 1));
-            let mut fixture = Self { partition, proposals };
-            let placements = vec![(TABLE, Some(placement))];
+            let mut fixture = Self { partition, proposals, last_entry: Bytes::new() };
+            let placements = vec![(TABLE, Some(create_placement()))];
             fixture.apply_command(Command::ApplyCatalog { version: 1, placements });
             fixture
         }
 
         /// Proposes and applies the queued commands and `command`. Returns the result of the first.
         fn apply_command(&mut self, command: Command) -> Applied {
-            let Self { partition, proposals } = self;
+            let Self { partition, proposals, last_entry } = self;
             let context = &mut Context {
                 cluster_id: 1,
                 now: Monotonic::ZERO,
@@ -838,6 +844,7 @@ mod tests {
             proposals.submit_command(command, Responder::Nobody);
             let (commands, responders, _) = proposals.take_batch(context, partition);
             let entry = Entry::new(context.current_timestamp, partition.closed(), commands);
+            *last_entry = entry.encode_for(context.cluster_version);
             let follower = &mut Partition::decode(&partition.encode());
             let [results, mut follower_results] = [&mut *partition, follower].map(|replica| {
                 let mut results = Vec::new();
@@ -919,6 +926,60 @@ mod tests {
             let result = fixture.apply_command(next);
             assert!(is_success(&result), "writer_kind={writer_kind}, result={result:?}");
         }
+    }
+
+    #[test]
+    fn log_no_data_of_a_dropped_or_deleted_table() {
+        const SECRET: &[u8] = b"secret";
+        let build_commands = || {
+            let rows = Rows::from_iter([Row { key: SECRET, value: SECRET, diff: 1 }]);
+            let [mut write, mut guard] = [1, 2].map(|it| build_guard(it, Timestamp::MIN));
+            write.part = TransactionPart { writes: vec![(TABLE, rows.clone())], ..<_>::default() };
+            (write.participants, write.is_conditional) = (Vec::new(), false);
+            guard.part.preconditions[0].range = KeyRange::single(SECRET);
+            let (collection, updates) = (TABLE, vec![(Timestamp(1), rows.clone())]);
+            let append = Append { collection, updates: updates.clone(), ..Append::default() };
+            let (metadata, expected_version, name_version) = (Bytes::from_static(SECRET), 0, 0);
+            let mutations = [
+                Mutation::Append(append),
+                Mutation::Stage { collection, stage: 1, rows },
+                Mutation::StageUpdates { collection, stage: 2, updates, is_derived: false },
+                Mutation::RestoreMetadata { collection, version: 1, metadata: metadata.clone() },
+                Mutation::SetMetadata { collection, expected_version, metadata, name_version },
+            ];
+            let attempts = (3..).map(move |sequence| Attempt { sequence, ..write.attempt });
+            let mutations =
+                attempts.zip(mutations).map(|(attempt, it)| Command::Mutate(attempt, it));
+            [write, guard].map(Command::Transaction).into_iter().chain(mutations)
+        };
+        for placement in [Some(Placement { is_dropped: true, ..create_placement() }), None] {
+            let mut fixture = Fixture::new();
+            let placements = vec![(TABLE, placement)];
+            fixture.apply_command(Command::ApplyCatalog { version: 2, placements });
+            for (command, original) in build_commands().zip(build_commands()) {
+                let (mut replica, mut expected) =
+                    (Partition::decode(&fixture.partition.encode()), None);
+                let entry = Entry::new(replica.closed().next(), replica.closed(), vec![original]);
+                replica.apply_entry(&entry, &mut Vec::new(), |applied| expected = Some(applied));
+                assert_eq!(Some(fixture.apply_command(command)), expected, "entry={entry:?}");
+                let has_secret = fixture.last_entry.windows(SECRET.len()).any(|it| it == SECRET);
+                assert!(!has_secret, "entry={entry:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn commit_write_that_follows_the_creation_of_its_table_in_one_entry() {
+        let (mut fixture, table) = (Fixture::new(), CollectionId(2));
+        let placements = vec![(table, Some(create_placement()))];
+        let creation = Command::ApplyCatalog { version: 2, placements };
+        fixture.proposals.submit_command(creation, Responder::Nobody);
+        let mut write = build_guard(1, Timestamp::MIN);
+        let rows = Rows::from_iter([Row { key: b"key", value: b"", diff: 1 }]);
+        write.part = TransactionPart { writes: vec![(table, rows)], ..<_>::default() };
+        write.is_conditional = false;
+        fixture.apply_command(Command::Transaction(write));
+        assert_eq!(fixture.partition.iter_undecided_writers(table).count(), 1);
     }
 
     #[test]
