@@ -77,6 +77,10 @@ struct PanickingUnion {
 }
 
 impl Workload for PanickingUnion {
+    fn has_row_free_messages(&self) -> bool {
+        true
+    }
+
     fn validate_plan(&self, _: &str, _: usize) -> Result<()> {
         Ok(())
     }

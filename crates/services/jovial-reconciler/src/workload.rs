@@ -22,6 +22,13 @@ pub trait Workload: Send + Sync + 'static {
         1
     }
 
+    /// Returns whether the messages of a [`Dataflow`]'s errors and panics never quote a row. A view's cause
+    /// has them only then, since it is logged and stored where the erasure of its tenant does not remove it.
+    /// A panic's message without arguments is always kept.
+    fn has_row_free_messages(&self) -> bool {
+        false
+    }
+
     /// Returns the stack size of a dataflow's thread, or `None` for the standard library's default.
     fn get_stack_bytes(&self) -> Option<usize> {
         None

@@ -41,6 +41,10 @@ impl Workload for OperatorWorkload {
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }
 
+    fn has_row_free_messages(&self) -> bool {
+        true
+    }
+
     fn get_stack_bytes(&self) -> Option<usize> {
         Some(STACK_BYTES)
     }

@@ -13,6 +13,8 @@ use crate::{Dataflow, ViewDefinition, Workload};
 pub(super) type Updates = Vec<(Timestamp, Rows)>;
 
 const PANIC_PREFIX: &str = "the dataflow panicked: ";
+const OMITTED_MESSAGE: &str =
+    "its message may quote a row, so it is omitted unless `Workload::has_row_free_messages`";
 
 /// Dropping it ends the thread after the current batch.
 pub(super) struct DataflowThread {
@@ -31,15 +33,16 @@ impl DataflowThread {
                 builder.validate_plan(&view.plan, view.inputs.len())?;
                 builder.build_dataflow(&view)
             };
-            let mut dataflow = match catch_panic(build_dataflow) {
+            let mut dataflow = match catch_panic(true, build_dataflow) {
                 Ok(dataflow) => dataflow,
                 Err(error) => return drop(build_sender.send(Err(error))),
             };
             let _ = build_sender.send(Ok(()));
-            let mut upper = Timestamp::MIN;
+            let (mut upper, is_row_free) = (Timestamp::MIN, builder.has_row_free_messages());
             while let Some((batch, reply)) = receiver.recv().await {
                 let has_advanced = batch.upper > std::mem::replace(&mut upper, batch.upper);
-                let _ = reply.send(catch_panic(|| run_batch(&mut *dataflow, &batch, has_advanced)));
+                let run = || run_batch(&mut *dataflow, &batch, has_advanced);
+                let _ = reply.send(catch_panic(is_row_free, run));
             }
         };
         workload.spawn_dataflow(Box::new(move || Box::pin(run()))).map_err(describe_failure)?;
@@ -79,13 +82,20 @@ fn run_batch(
     })
 }
 
-/// Converts a panic in `call` to `invalid`.
-fn catch_panic<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(|payload| {
-        let formatted = payload.downcast_ref::<String>().map(String::as_str);
-        let message = formatted.or(payload.downcast_ref().copied()).unwrap_or("no message");
-        Err(Error::invalid(format!("{PANIC_PREFIX}{message}")))
-    })
+/// Converts a panic in `call` to `invalid`. Omits any message but a literal, unless `is_row_free`.
+fn catch_panic<T>(is_row_free: bool, call: impl FnOnce() -> Result<T>) -> Result<T> {
+    match catch_unwind(AssertUnwindSafe(call)) {
+        Ok(Err(error)) if !is_row_free => {
+            Err(Error { message: format!("the dataflow failed: {OMITTED_MESSAGE}"), ..error })
+        }
+        Ok(result) => result,
+        Err(payload) => {
+            let formatted = payload.downcast_ref::<String>();
+            let formatted = formatted.map(|it| if is_row_free { it } else { OMITTED_MESSAGE });
+            let message = formatted.or(payload.downcast_ref().copied()).unwrap_or("no message");
+            Err(Error::invalid(format!("{PANIC_PREFIX}{message}")))
+        }
+    }
 }
 
 pub(super) fn is_panic(error: &Error) -> bool {
@@ -94,4 +104,25 @@ pub(super) fn is_panic(error: &Error) -> bool {
 
 fn describe_failure(cause: impl std::fmt::Display) -> Error {
     Error::new(ErrorKind::Unavailable, format!("the dataflow thread is not running: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn omit_messages_that_may_quote_a_row() {
+        let key = String::from("secret");
+        for is_row_free in [false, true] {
+            let calls: [&dyn Fn() -> Result<()>; 2] =
+                [&|| Err(Error::invalid(format!("bad row {key}"))), &|| panic!("bad row {key}")];
+            for (call, expects_panic) in calls.into_iter().zip([false, true]) {
+                let error = catch_panic(is_row_free, call).unwrap_err();
+                assert_eq!(error.message.contains(&key), is_row_free, "error={error}");
+                assert_eq!(is_panic(&error), expects_panic, "error={error}");
+            }
+        }
+        let error = catch_panic::<()>(false, || panic!("a literal")).unwrap_err();
+        assert_eq!(error.message, "the dataflow panicked: a literal");
+    }
 }
