@@ -5,7 +5,6 @@ import time
 from pathlib import Path
 
 import jovial
-import pytest
 
 from cluster import (
     SESSION_INDEX,
@@ -16,7 +15,7 @@ from cluster import (
 )
 
 KEY = "customer-7f3a9c51e2d84b60@example.com"
-ERASURE_TIMEOUT_SECS = 30
+ERASURE_TIMEOUT_SECS = 180
 
 
 def start_overflowing_view(cluster, is_control):
@@ -59,11 +58,6 @@ def test_hide_key_of_failed_view_from_monitor(cluster, is_control):
     assert KEY not in cluster.run_step("read", "system/replicas.c1", *credential).text
 
 
-@pytest.mark.known_issue(
-    "a write to a deleted table is logged before it is refused, unless its client has learned of"
-    " the drop",
-    strict=False,
-)
 def test_log_no_late_write_to_erased_table(cluster, is_control):
     """A frozen gateway's late copy of an acknowledged commit takes the same path."""
     cluster.start_store()
@@ -95,7 +89,6 @@ def test_refuse_erasure_while_view_has_rows_of_dropped_table(cluster, is_control
     assert not drop.is_ok or KEY not in cluster.run_step("read", view[0], "--at", timestamp).text
 
 
-@pytest.mark.known_issue("`GetErasure` reports every unknown `tenant_id` as erased")
 def test_confirm_no_erasure_for_unknown_tenant_id(cluster, is_control):
     cluster.start_store()
     cluster.start_session()
@@ -108,7 +101,20 @@ def test_confirm_no_erasure_for_unknown_tenant_id(cluster, is_control):
     assert not erasure.body.get("is_erased")
 
 
-@pytest.mark.known_issue("a node does not repeat the failed deletion of a batch file")
+def test_confirm_erasure_only_for_the_id_and_the_name_of_the_drop(cluster):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders", "shop/orders")
+    tenant_id = cluster.call_step("drop-tenant", tenant="acme")["tenant_id"]
+    request = {"tenant": "acme", "tenant_id": tenant_id}
+    wait_until("the erasure", lambda: cluster.call_step("get-erasure", **request)["is_erased"])
+    cluster.run_step("collection", "create", "acme/orders")
+    assert cluster.call_step("get-erasure", **request)["is_erased"]
+    for tenant, other_id in [("shop", tenant_id), ("acne", tenant_id), ("acme", tenant_id + 99)]:
+        erasure = cluster.call_session("get-erasure", tenant=tenant, tenant_id=other_id)
+        assert erasure.error == "not_found"
+
+
 def test_finish_erasure_after_failed_unlink(cluster, is_control):
     library, fault_path = cluster.directory / "failing_unlink.so", cluster.directory / "fault"
     source = Path(__file__).with_name("failing_unlink.c")
@@ -130,9 +136,6 @@ def test_finish_erasure_after_failed_unlink(cluster, is_control):
     assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
 
 
-@pytest.mark.known_issue(
-    "an erasure waits for the catalog's log archive, which only some leaders have", strict=False
-)
 def test_finish_erasure_beside_log_archive_of_catalog(cluster, is_control):
     cluster.start_store("--memory-limit", "64MiB")
     cluster.run_step("collection", "create", "acme/orders")
@@ -147,11 +150,6 @@ def test_finish_erasure_beside_log_archive_of_catalog(cluster, is_control):
     assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
 
 
-@pytest.mark.known_issue(
-    "a session's holds of all tenants share the lease that `tenant drop` names; load may end it"
-    " before the drop",
-    strict=False,
-)
 def test_keep_other_holds_when_lease_that_delays_erasure_is_revoked(cluster, is_control):
     cluster.start_store()
     cluster.start_session()
@@ -159,9 +157,12 @@ def test_keep_other_holds_when_lease_that_delays_erasure_is_revoked(cluster, is_
     with (
         jovial.Client(cluster.get_address(SESSION_INDEX)) as client,
         client.hold("shop/orders" if is_control else "acme/orders"),
-        client.hold("shop/orders"),
+        client.hold("shop/orders") as hold,
     ):
         drop = cluster.run_step("tenant", "drop", "acme").body
         named_leases = {hold["lease"] for hold in drop.get("holds", [])}
         holds = cluster.run_step("hold", "list", "shop/orders").lines
-        assert named_leases.isdisjoint(hold["lease"] for hold in holds)
+        assert named_leases.isdisjoint(it["lease"] for it in holds)
+        assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
+        assert len(cluster.run_step("hold", "list", "shop/orders").lines) == 1
+        assert client.read("shop/orders", timestamp=hold.timestamp).rows == []

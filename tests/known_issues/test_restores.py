@@ -109,8 +109,8 @@ def test_keep_later_keys_in_restore_of_tenant_into_restored_cluster(cluster, is_
     assert restore.require_success("already_exists").is_ok
 
 
-@pytest.mark.parametrize("has_successor", [False, True])
-def test_restore_no_key_of_erased_tenant(cluster, has_successor):
+@pytest.mark.parametrize("successor", [None, "created", "restored"])
+def test_restore_no_key_of_erased_tenant(cluster, successor):
     def is_listed():
         return any(it["name"] == "billing" for it in cluster.run_step("tenant", "list").lines)
 
@@ -121,11 +121,35 @@ def test_restore_no_key_of_erased_tenant(cluster, has_successor):
     backup = take_backup(cluster, "backup")
     cluster.run_step("tenant", "drop", "billing")
     wait_until("the erasure", lambda: not is_listed())
-    if has_successor:
+    if successor == "created":
         cluster.run_step("collection", "create", LEDGER)
+    elif successor == "restored":
+        cluster.run_step("collection", "create", "billing/new")
+        later_backup = take_backup(cluster, "later")
+        cluster.run_step("restore", later_backup, "--collection", "billing/new", "--as", LEDGER)
     cluster.run_step("restore", backup, "--collection", ORDERS, "--as", "acme/copy")
-    assert is_listed() == has_successor
+    assert is_listed() == bool(successor)
     assert cluster.run_command("read", "billing/_idempotency").error == "not_found"
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_restore_nothing_into_later_tenant_with_erased_name(cluster, is_restored):
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS, "acme/items", LEDGER)
+    view = ("billing/report", "--cluster", "c1", "--op", "union", "--input", ORDERS)
+    cluster.run_step("view", "create", *view)
+    backup = take_backup(cluster, "backup")
+    cluster.run_step("view", "drop", view[0])
+    cluster.run_step("tenant", "drop", "acme", "--wait")
+    if is_restored:
+        cluster.run_step("restore", backup, "--collection", ORDERS)
+    else:
+        cluster.run_step("collection", "create", ORDERS)
+    restore = cluster.run_command("restore", backup, "--tenant", "billing")
+    assert restore.error == (None if is_restored else "indeterminate")
+    assert len(cluster.run_step("view", "list").lines) == int(is_restored)
+    restore = cluster.run_command("restore", backup, "--collection", "acme/items")
+    assert restore.error == (None if is_restored else "already_exists")
 
 
 def test_keep_keys_in_full_restore_after_copy_of_one_table(cluster):

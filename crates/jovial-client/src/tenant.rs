@@ -1,7 +1,8 @@
 //! Describing and dropping a tenant, and following the erasure of its rows.
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, ControlResponse, TenantDescription, TenantDetails, TenantState,
+    CatalogMutation, CatalogRequest, ControlResponse, OwnerKind, TenantDescription, TenantDetails,
+    TenantState,
 };
 use jovial_types::{Error, ErrorKind, NodeId, Result, TenantId};
 
@@ -12,9 +13,12 @@ use crate::transport::extract_response;
 /// How far the erasure of a dropped tenant is. It displays as a sentence for an operator.
 #[derive(Clone, Debug)]
 pub enum ErasureProgress {
-    /// Its collections still exist. These are leases with holds on them, or none if the partitions
-    /// are about to delete them.
+    /// Its collections still exist. These are the leases with holds on them, other than sessions', or
+    /// none if the partitions are about to delete them.
     Dropping(Vec<HoldReport>),
+    /// Only these sessions hold its collections, and release them within 20 s. Each has all its
+    /// callers' holds under one lease, so a revocation would end those of other tenants.
+    AwaitingSessions(Vec<HoldReport>),
     /// No lease holds its collections, but a continuous backup has yet to save them, under these savepoints.
     AwaitingBackup(Vec<SavepointReport>),
     /// These live nodes may still have its rows on disk.
@@ -28,19 +32,22 @@ pub enum ErasureProgress {
 
 impl std::fmt::Display for ErasureProgress {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let describe = |it: &HoldReport| format!("{} on {}", it.describe_owner(), it.collection);
         match self {
             Self::Dropping(holds) if holds.is_empty() => {
                 write!(formatter, "the partitions are deleting its collections")
             }
-            Self::Dropping(holds) => {
-                let describe =
-                    |it: &HoldReport| format!("{} on {}", it.describe_owner(), it.collection);
-                let holds = join_values(holds.iter().map(describe));
-                write!(
-                    formatter,
-                    "its erasure waits for holds, which `jovial lease revoke` ends: {holds}"
-                )
-            }
+            Self::Dropping(holds) => write!(
+                formatter,
+                "its erasure waits for holds, which `jovial lease revoke` ends with all others of \
+                 their lease: {}",
+                join_values(holds.iter().map(describe))
+            ),
+            Self::AwaitingSessions(holds) => write!(
+                formatter,
+                "its erasure waits until sessions have released their holds on it: {}",
+                join_values(holds.iter().map(describe))
+            ),
             Self::AwaitingBackup(savepoints) => write!(
                 formatter,
                 "its erasure waits until a continuous backup has saved the drop, or until `jovial \
@@ -62,6 +69,15 @@ impl std::fmt::Display for ErasureProgress {
                 join_values(unerased_nodes)
             ),
         }
+    }
+}
+
+/// Returns whether the name of `details` had a tenant with `id` that is erased. Before cluster version 7, it
+/// can only exclude the ids that no earlier tenant of the name can have had.
+fn is_erased(details: &TenantDetails, id: TenantId) -> bool {
+    match &details.erasures {
+        Some(erasures) => erasures.iter().any(|(erased_id, _)| *erased_id == id),
+        None => id.0 > 0 && details.description.as_ref().is_none_or(|it| id < it.entry.id),
     }
 }
 
@@ -91,16 +107,28 @@ impl Client {
     }
 
     /// Returns how far the erasure of `tenant` is, which had `id` at its drop. Fails with `Conflict`
-    /// if it is not dropped, as after a forced recovery that lost the drop.
+    /// if it is not dropped, as after a forced recovery that lost the drop, and with `NotFound` if the
+    /// catalog has neither that tenant nor a record of its erasure.
     pub async fn get_erasure_progress(
         &self,
         tenant: &str,
         id: TenantId,
     ) -> Result<ErasureProgress> {
-        let TenantDetails { description, dropped_collections, erasing_nodes, unerased_nodes } =
-            self.get_tenant_details(tenant).await?;
+        let details = self.get_tenant_details(tenant).await?;
+        let is_erased = is_erased(&details, id);
+        let TenantDetails {
+            description, dropped_collections, erasing_nodes, unerased_nodes, ..
+        } = details;
         match description.filter(|it| it.entry.id == id).map(|it| it.entry.state) {
-            None => Ok(ErasureProgress::Erased { unerased_nodes }),
+            None if is_erased => Ok(ErasureProgress::Erased { unerased_nodes }),
+            None => {
+                let message = format!(
+                    "no tenant of this name has the id, and the catalog has no record of its erasure: \
+                     tenant={tenant:?}, tenant_id={}",
+                    id.0
+                );
+                Err(Error::new(ErrorKind::NotFound, message))
+            }
             Some(TenantState::Erasing) => Ok(ErasureProgress::Erasing(erasing_nodes)),
             Some(TenantState::Dropping) => {
                 let found = self.find_collections(&dropped_collections).await?;
@@ -112,6 +140,15 @@ impl Client {
                 // A partition may have deleted one of them meanwhile.
                 let is_deleted = holds.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound);
                 let holds = if is_deleted { Vec::new() } else { holds? };
+                // A lease whose owner is unknown may be a session's.
+                let is_shared = |it: &HoldReport| {
+                    it.owner.as_ref().is_none_or(|it| it.kind == OwnerKind::Session)
+                };
+                let (session_holds, holds): (Vec<_>, Vec<_>) =
+                    holds.into_iter().partition(is_shared);
+                if holds.is_empty() && !session_holds.is_empty() {
+                    return Ok(ErasureProgress::AwaitingSessions(session_holds));
+                }
                 if !holds.is_empty() || collections.is_empty() {
                     return Ok(ErasureProgress::Dropping(holds));
                 }

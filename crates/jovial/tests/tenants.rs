@@ -126,6 +126,8 @@ fn erase_everything_of_a_tenant_and_create_it_again() {
 fn wait_for_a_hold_through_a_failover_and_refuse_the_name_meanwhile() {
     let mut cluster = TestCluster::start(3);
     create_tables(&cluster);
+    let backup = cluster.directory().join("backup");
+    cluster.run(&["backup", backup.to_str().unwrap()]);
     let mut hold = cluster.spawn(&["hold", "acquire", TABLE]);
     hold.read_line();
     let record = cluster.run(&["tenant", "drop", "acme"]).remove(0);
@@ -137,6 +139,7 @@ fn wait_for_a_hold_through_a_failover_and_refuse_the_name_meanwhile() {
     for arguments in [
         &["collection", "create", "acme/new"][..],
         &["tenant", "set-quota", "acme", "--storage", "1GiB"],
+        &["restore", backup.to_str().unwrap(), "--tenant", "acme"],
     ] {
         cluster.run_with_input(arguments, "").expect_error("conflict");
     }

@@ -15,5 +15,6 @@ pub static WIRE_FORMAT: FormatHistory = FormatHistory::new(
         ("NodeStatus.timeline_sample", FieldRule::Discardable),
         ("ReadTarget.is_version_implicit", FieldRule::Discardable),
         ("ReplicaStatus.disconnected_members", FieldRule::Discardable),
+        ("TenantDetails.erasures", FieldRule::Discardable),
     ],
 );

@@ -1,7 +1,7 @@
 //! The state that the calls share.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jovial_client::{
@@ -40,6 +40,8 @@ pub struct CallerHold {
     pub lease: Lease,
     pub hold: ReadHold,
     pub timestamp: Timestamp,
+    /// A collection that `hold` has released for the erasure of its tenant.
+    pub released_collection: OnceLock<String>,
     pub _permit: Permit,
 }
 

@@ -21,6 +21,7 @@ mod export;
 mod files;
 mod idempotency;
 mod import;
+mod later_tenants;
 mod load;
 mod names;
 mod publication;

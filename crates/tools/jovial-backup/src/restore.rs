@@ -6,7 +6,7 @@
 //! hidden table, which the next one recognizes by its checksum. An election fences the interrupted
 //! one, so none of its writes or changes of the catalog can arrive later.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +32,7 @@ use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
 };
+use crate::later_tenants::{check_restored_tenants, find_later_tenants, get_tenant};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 use crate::saved_keys::{OmittedKeys, add_saved_keys};
@@ -182,12 +183,14 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     repair_views(&leadership).await?;
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
+    let later_tenants = find_later_tenants(client, backup, visible.values()).await?;
+    check_restored_tenants(client, backup, &later_tenants).await?;
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
     let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
-    let deferred_views = restore.find_deferred_views();
+    let deferred_views = restore.find_deferred_views(&later_tenants);
     let records = backup.manifest.collections.iter();
     let missing = Vec::from_iter(records.filter(|record| {
         !restore.visible.contains_key(&record.name) && !deferred_views.contains_key(&*record.name)
@@ -239,7 +242,11 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         ensure!(
             deferred_views.is_empty(),
             "all is restored except the views that lack an input, so restore or create that first: \
-             missing_inputs_by_view={deferred_views:?}"
+             missing_inputs_by_view={deferred_views:?}{}",
+            match later_tenants.is_empty() {
+                true => String::new(),
+                false => format!(", erased_tenants_whose_names_others_have={later_tenants:?}"),
+            }
         );
         Ok(progress.update(&restored, false).await?)
     };
@@ -311,10 +318,11 @@ impl<'a> Restore<'a> {
     }
 
     /// Returns the views that cannot be defined, each with an input that neither the store nor the
-    /// backup has, or that is such a view itself.
-    fn find_deferred_views(&self) -> BTreeMap<&'a str, &'a str> {
+    /// backup has, or that is such a view itself. A collection of `later_tenants` is no saved view's input.
+    fn find_deferred_views(&self, later_tenants: &BTreeSet<&str>) -> BTreeMap<&'a str, &'a str> {
         let saved_names = self.backup.manifest.collections.iter().map(|record| &record.name);
-        let names: HashSet<_> = saved_names.chain(self.visible.keys()).collect();
+        let visible = self.visible.keys().filter(|name| !later_tenants.contains(get_tenant(name)));
+        let names: HashSet<_> = saved_names.chain(visible).collect();
         let mut deferred = BTreeMap::new();
         loop {
             let previous_count = deferred.len();

@@ -14,6 +14,7 @@ use crate::idempotency::{
     CommitRecord, MAX_BATCH_KEYS, SUPERSEDED_FIELD, decode_commit, is_key_record,
     is_saved_key_table, set_field,
 };
+use crate::later_tenants::{get_tenant, is_erased_since};
 use crate::load::retry_overloaded;
 use crate::publication::RestoredCollection;
 
@@ -30,10 +31,6 @@ impl OmittedKeys {
         let tables = records.iter().filter(|it| is_key_record(it) && is_omitted(&it.name));
         Self { tables: tables.cloned().collect(), saved_name: None }
     }
-}
-
-fn get_tenant(name: &str) -> &str {
-    name.split_once('/').unwrap_or_default().0
 }
 
 /// Adds every saved key that a selected, live table of keys lacks, and each omitted key whose commit
@@ -107,9 +104,12 @@ pub(crate) async fn add_saved_keys(
     Ok(())
 }
 
-/// Returns whether `tenant` has a collection that precedes `backup` in its cluster, or that was restored.
-/// Any other tenant may have been erased since, or may be a new one of that name, which inherits no key.
+/// Returns whether `tenant` has no recorded erasure since `backup`, and has a collection that precedes that in
+/// its cluster or that was restored. Any other may be erased, or a new one of that name, which inherits no key.
 async fn is_saved_tenant(client: &Client, backup: &Backup, tenant: &str) -> Result<bool> {
+    if is_erased_since(client, backup, tenant).await? {
+        return Ok(false);
+    }
     let is_same_cluster = backup.manifest.cluster_id == Some(client.get_cluster_id());
     let collections = match client.list_collections(Some(tenant)).await {
         Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),

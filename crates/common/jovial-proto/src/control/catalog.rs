@@ -432,6 +432,9 @@ pub struct TenantDetails {
     pub erasing_nodes: Vec<NodeId>,
     /// The nodes that were silent during the erasure of any tenant, and have not completed it since.
     pub unerased_nodes: Vec<NodeId>,
+    /// The id of each erased tenant that had the name, with the time at which its erasure finished. The
+    /// catalog keeps the latest 4,096 of all names. `None` before cluster version 7.
+    pub erasures: Option<Vec<(TenantId, Timestamp)>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

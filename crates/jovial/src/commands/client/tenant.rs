@@ -143,6 +143,9 @@ fn print_drop(name: &str, progress: &ErasureProgress, output: Output) -> std::io
     let mut record = json!({"name": name, "dropped": true, "erased": false});
     match progress {
         ErasureProgress::Dropping(holds) => record["holds"] = json!(holds),
+        ErasureProgress::AwaitingSessions(holds) => {
+            (record["holds"], record["session_holds"]) = (json!([]), json!(holds));
+        }
         ErasureProgress::AwaitingBackup(savepoints) => {
             (record["holds"], record["savepoints"]) = (json!([]), json!(savepoints));
         }

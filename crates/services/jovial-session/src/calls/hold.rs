@@ -1,9 +1,13 @@
 //! `AcquireHold`, `RenewHold` and `ReleaseHold`.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 use jovial_api as api;
-use jovial_client::{Collection, CollectionId, Error, ErrorKind, LeaseState, ReadHold, Result};
+use jovial_client::{
+    Collection, CollectionId, Error, ErrorKind, LeaseState, Result, TenantState,
+    split_collection_name,
+};
 
 use super::{check_entry_count, retry_stale_names, to_read_time};
 use crate::access::Caller;
@@ -45,7 +49,13 @@ impl Session {
         Ok(api::AcquireHoldResponse {
             hold: self.holds.insert_handle(
                 caller,
-                Arc::new(CallerHold { lease, hold, timestamp, _permit: permit }),
+                Arc::new(CallerHold {
+                    lease,
+                    hold,
+                    timestamp,
+                    released_collection: OnceLock::new(),
+                    _permit: permit,
+                }),
             )?,
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
@@ -103,8 +113,8 @@ impl Session {
             let message = "the hold has expired or belongs to another session";
             Error::new(ErrorKind::NotFound, format!("{message}: hold={}", request.hold))
         })?;
-        let CallerHold { lease, hold, .. } = &*handle;
-        run_under_lease(lease, self.check_readable(caller, hold)).await?;
+        let lease = &handle.lease;
+        run_under_lease(lease, self.check_readable(caller, &handle)).await?;
         match lease.state() {
             LeaseState::Active => Ok(api::RenewHoldResponse {}),
             state => Err(describe_lease_state(state)),
@@ -112,12 +122,23 @@ impl Session {
     }
 
     /// Also reports a drop, after which the caller cannot acquire the hold through another session.
-    async fn check_readable(&self, caller: &Caller, hold: &ReadHold) -> Result<()> {
-        let (collections, timestamps): (Vec<_>, Vec<_>) =
-            hold.list_sinces().into_iter().map(|(it, since)| (it.follow_renames(), since)).unzip();
+    async fn check_readable(&self, caller: &Caller, handle: &CallerHold) -> Result<()> {
+        let (collections, timestamps): (Vec<_>, Vec<_>) = handle
+            .hold
+            .list_sinces()
+            .into_iter()
+            .map(|(it, since)| (it.follow_renames(), since))
+            .unzip();
         let _permit =
             self.read_state.take_units(caller, collections.len() * TARGET_OVERHEAD_BYTES)?;
         let descriptions = self.client.describe_collections(&collections).await?;
+        let dropped = collections.iter().zip(&descriptions).filter(|(_, entry)| entry.is_dropped);
+        let dropped = Vec::from_iter(dropped.map(|(collection, _)| collection.clone()));
+        self.release_dropped_tenants(handle, &dropped).await?;
+        if let Some(name) = handle.released_collection.get() {
+            let message = format!("the held collection {name} was dropped with its tenant");
+            return Err(Error::new(ErrorKind::NotFound, message));
+        }
         for ((collection, timestamp), entry) in collections.iter().zip(timestamps).zip(descriptions)
         {
             if entry.is_dropped {
@@ -133,6 +154,28 @@ impl Session {
                 let message =
                     format!("{collection} has lost the held timestamp: timestamp={timestamp}");
                 return Err(Error::new(ErrorKind::Compacted, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases those of the `dropped` collections whose tenant is dropped. Renewals would otherwise delay
+    /// its erasure for ever, and an operator cannot revoke the session's lease without ending all its holds.
+    async fn release_dropped_tenants(
+        &self,
+        handle: &CallerHold,
+        dropped: &[Collection],
+    ) -> Result<()> {
+        let mut by_tenant = BTreeMap::<&str, Vec<Collection>>::new();
+        for collection in dropped {
+            let (tenant, _) = split_collection_name(collection.name())?;
+            by_tenant.entry(tenant).or_default().push(collection.clone());
+        }
+        for (tenant, collections) in by_tenant {
+            let description = self.client.get_tenant_details(tenant).await?.description;
+            if description.is_some_and(|it| it.entry.state != TenantState::Active) {
+                handle.released_collection.get_or_init(|| collections[0].name().to_owned());
+                handle.hold.remove(&collections).await.map_err(translate_query_error)?;
             }
         }
         Ok(())

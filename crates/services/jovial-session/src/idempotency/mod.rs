@@ -148,6 +148,7 @@ pub struct IdempotencyKey<'a> {
 impl<'a> IdempotencyKey<'a> {
     /// Parses `TENANT/KEY`, and creates the tenant's table if needed. It fails instead unless the
     /// collections `required_names` exist, so that a refused commit creates no table or tenant.
+    /// Nor does a key create an erased tenant again, since it may be that of a late call.
     pub async fn resolve(
         session: &'a Session,
         caller: &'a Caller,
@@ -169,6 +170,14 @@ impl<'a> IdempotencyKey<'a> {
             Err(error) if error.kind == ErrorKind::NotFound => {
                 caller.authorize_collections(required_names)?;
                 session.client.resolve_current_collections(required_names).await?;
+                let details = session.client.get_tenant_details(tenant).await?;
+                if details.description.is_none()
+                    && details.erasures.is_some_and(|it| !it.is_empty())
+                {
+                    let message =
+                        format!("the idempotency_key's tenant is erased: tenant={tenant:?}");
+                    return Err(Error::new(ErrorKind::NotFound, message));
+                }
             }
             result => drop(result?),
         }

@@ -19,6 +19,7 @@ use super::recovery::Reconciliation;
 use super::renames::AppliedRenames;
 use super::restores::Restores;
 use super::savepoint_table::Savepoints;
+use super::tenants::ErasedTenant;
 use super::tombstones::Tombstones;
 use super::usage::{TrafficReports, TrafficTotals};
 use super::v3::AheadIntervals;
@@ -160,6 +161,9 @@ pub(crate) struct CatalogState {
     /// The nodes that may have rows of removed tenants.
     pub(super) unerased_nodes: Vec<NodeId>,
     pub(super) traffic: TrafficTotals,
+    /// The latest that were erased from stored version 6 on, oldest first.
+    #[serde(deserialize_with = "deserialize_if_present")]
+    pub(super) erased_tenants: VecDeque<ErasedTenant>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -168,6 +172,13 @@ pub(crate) struct CatalogState {
     pub(super) history: VecDeque<Arc<CatalogDelta>>,
     #[serde(skip)]
     pub(super) history_entry_count: usize,
+}
+
+/// Early checkpoints of stored version 6 end before this field.
+fn deserialize_if_present<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<VecDeque<ErasedTenant>, D::Error> {
+    Ok(VecDeque::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Stored for Command {
@@ -242,6 +253,9 @@ impl CatalogState {
                 self.commit_change(timestamp, None, self.plan_erasure(deleted_at))
             }
             Action::FinishErasure { unerased_nodes } => {
+                if version >= StoredVersion::V6 {
+                    self.record_erased_tenants(timestamp);
+                }
                 let change = self.finish_erasure(unerased_nodes);
                 self.commit_change(timestamp, None, change);
             }

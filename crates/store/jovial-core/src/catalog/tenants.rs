@@ -7,13 +7,14 @@
 //!    until they report it too.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
     CollectionEntry, EventKind, Quota, TenantDescription, TenantDetails, TenantEntry, TenantState,
     Traffic,
 };
-use jovial_types::{Error, ErrorKind, NodeId, Result, TenantId, Timestamp};
+use jovial_types::{ClusterVersion, Error, ErrorKind, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::health::ClusterHealth;
@@ -28,6 +29,15 @@ const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// of another node has brought it the rows again.
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(1);
 const MAX_LISTED_COLLECTIONS: usize = 1024;
+const MAX_ERASED_TENANTS: usize = 4096;
+
+/// The evidence of an erasure. That the catalog lacks an id is none: it may be wrong, or lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ErasedTenant {
+    id: TenantId,
+    name: Arc<str>,
+    erased_at: Timestamp,
+}
 
 /// A demand that every node remove all deleted rows from its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +115,7 @@ impl CatalogState {
             dropped_collections: dropped.map(|entry| entry.id).collect(),
             erasing_nodes,
             unerased_nodes: self.unerased_nodes.clone(),
+            erasures: self.list_erasures(name),
         }
     }
 
@@ -178,6 +189,21 @@ impl CatalogState {
         change.delta.tenants = emptied.map(mark_erasing).collect();
         change.delta.erasure = Some(ErasureMark { version: self.view.version() + 1, timestamp });
         change
+    }
+
+    fn list_erasures(&self, name: &str) -> Option<Vec<(TenantId, Timestamp)>> {
+        let erased = self.erased_tenants.iter().filter(|it| *it.name == *name);
+        (self.view.topology().get_cluster_version() >= ClusterVersion::V7)
+            .then(|| erased.map(|it| (it.id, it.erased_at)).collect())
+    }
+
+    /// Records the tenants that `finish_erasure` is about to remove.
+    pub(super) fn record_erased_tenants(&mut self, erased_at: Timestamp) {
+        let erasing =
+            self.view.iter_dropped_tenants().filter(|it| it.state == TenantState::Erasing);
+        let erased = erasing.map(|it| ErasedTenant { id: it.id, name: it.name.clone(), erased_at });
+        self.erased_tenants.extend(erased);
+        self.erased_tenants.drain(..self.erased_tenants.len().saturating_sub(MAX_ERASED_TENANTS));
     }
 
     pub(super) fn finish_erasure(&mut self, unerased_nodes: Vec<NodeId>) -> Change {

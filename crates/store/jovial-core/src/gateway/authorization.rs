@@ -16,6 +16,8 @@ use super::tenants::TenantIndex;
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
 pub(crate) const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
+/// Lists the views that may have rows of another tenant.
+const COPIES_TABLE: &str = "copies";
 /// Has the numbers of replicas.
 const CLUSTERS_TABLE: &str = "clusters";
 /// Has the ages by which sessions expire idempotency keys.
@@ -93,7 +95,7 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
         _ if is_read => true,
         Role::Session => {
             !is_system
-                || ([VIEWS_TABLE, CLUSTERS_TABLE, IDEMPOTENCY_TABLE].contains(&name)
+                || ([VIEWS_TABLE, COPIES_TABLE, CLUSTERS_TABLE, IDEMPOTENCY_TABLE].contains(&name)
                     && access != Access::Alter)
         }
         // It completes the creation of a view that a crash interrupted.
