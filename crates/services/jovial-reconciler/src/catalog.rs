@@ -19,6 +19,7 @@ use jovial_client::{
 };
 use serde::de::DeserializeOwned;
 
+use crate::copies::record_copies;
 use crate::creation_hold::CreationHold;
 use crate::definition::{
     DefinitionRecord, decode_definitions, decode_records, encode_record,
@@ -231,8 +232,13 @@ pub(crate) async fn repair_records(lease: &Lease, records: &[DefinitionRecord]) 
     let client = lease.client();
     let ids: Vec<_> = records.iter().map(|record| record.view.output.id).collect();
     let mut hidden_ids = Vec::new();
-    for (record, entry) in records.iter().zip(client.get_catalog_entries(&ids).await?) {
-        match entry.filter(|entry| !entry.is_dropped) {
+    let entries = client.get_catalog_entries(&ids).await?.into_iter();
+    let entries = Vec::from_iter(entries.map(|entry| entry.filter(|entry| !entry.is_dropped)));
+    if entries.iter().any(Option::is_none) || records.iter().any(|record| record.is_dropping) {
+        record_copies(lease).await?;
+    }
+    for (record, entry) in records.iter().zip(entries) {
+        match entry {
             None => retract_definition(lease, &record.view.output).await?,
             Some(_) if record.is_dropping => resume_drop(lease, record, &ids).await?,
             Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),

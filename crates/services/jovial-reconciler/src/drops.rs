@@ -4,22 +4,29 @@
 //! precede that, so each records the [`DropTarget`] that it depends on, and is removed if that stays.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange,
     Lease, LeaseOptions, OwnerKind, ReadTarget, Result, Snapshot, Transaction, is_rename_error,
 };
+use tokio::time::Instant;
 
 use crate::CollectionReference;
 use crate::catalog::{
     ensure_table, ignore_not_found, list_outlines, repair_records, retract_definition,
     select_live_ids,
 };
+use crate::copies::record_copies;
 use crate::definition::{
     DefinitionRecord, DropTarget, decode_records, encode_record, get_views_table_spec,
 };
 use crate::outlines::{OutlineSnapshot, read_outlines};
 use crate::succession::settle_record;
+
+/// How long a drop waits for the failure of a concurrent creation or replacement that reads its collections.
+const LATE_READER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a drop does about the views that read its collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +43,8 @@ pub enum DropMode {
 /// Drops `collections`, and returns the names of the other views that `mode` has dropped.
 ///
 /// `is_authorized` says whether the caller may see and drop a view, given its name. A credential that
-/// may not read the definitions, as a tenant's, ignores the views and cannot cascade. A view whose
-/// creation overlaps the drop of a table or a source can be missed, and then fails.
+/// may not read the definitions, as a tenant's, ignores the views and cannot cascade. If a reader
+/// is defined during the call, either that fails, or this takes effect and fails with `indeterminate`.
 pub async fn drop_collections(
     client: &Client,
     collections: &[Collection],
@@ -45,21 +52,64 @@ pub async fn drop_collections(
     is_authorized: impl Fn(&str) -> bool + Sync,
 ) -> Result<Vec<String>> {
     let ids = BTreeSet::from_iter(collections.iter().map(Collection::id));
-    if mode == DropMode::Force || !has_affected_view(client, &ids, mode).await? {
-        return client.drop_collections(collections).await.map(|()| Vec::new());
-    }
-    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "drop")).await?;
-    let drop_all = async {
-        repair_records(&lease, &read_outlines(client, None).await?).await?;
-        let names = list_view_names(client).await?;
-        let views = drop_with_views(&lease, collections, mode, &is_authorized, &names).await?;
-        let others = views.iter().filter(|it| !ids.contains(&it.id));
-        Ok(others.map(|it| get_name(&names, it).to_owned()).collect())
+    let outlines = match mode {
+        DropMode::Force => None,
+        _ => read_permitted_outlines(client, mode).await?,
     };
-    let result = drop_all.await;
-    // A lease that is not closed expires by itself.
-    let _ = lease.close().await;
-    result
+    let Some(outlines) = outlines else {
+        return client.drop_collections(collections).await.map(|()| Vec::new());
+    };
+    let views = outlines.iter().flat_map(DefinitionRecord::iter_definitions);
+    let mut dropped_names = Vec::new();
+    if views.flat_map(|view| view.iter_collections()).any(|it| ids.contains(&it.id)) {
+        let lease = open_temporary_lease(client).await?;
+        let drop_all = async {
+            repair_records(&lease, &outlines).await?;
+            let names = list_view_names(client).await?;
+            let views = drop_with_views(&lease, collections, mode, &is_authorized, &names).await?;
+            let others = views.iter().filter(|it| !ids.contains(&it.id));
+            Ok::<_, Error>(others.map(|it| get_name(&names, it).to_owned()).collect())
+        };
+        let result = drop_all.await;
+        // A lease that is not closed expires by itself.
+        let _ = lease.close().await;
+        dropped_names = result?;
+    } else {
+        client.drop_collections(collections).await?;
+    }
+    let problem = match Box::pin(find_late_reader(client, &ids)).await {
+        Ok(None) => return Ok(dropped_names),
+        Ok(Some(name)) if is_authorized(&name) => {
+            format!("the new view {name:?} reads one, and fails")
+        }
+        Ok(Some(_)) => "a new view of another tenant reads one, and fails".to_owned(),
+        Err(error) => format!("cannot tell whether a new view reads one: {error}"),
+    };
+    Err(Error::new(ErrorKind::Indeterminate, format!("the collections are dropped, but {problem}")))
+}
+
+/// Opens a lease that the caller will close. The client's other calls take no hold under it.
+pub(crate) async fn open_temporary_lease(client: &Client) -> Result<Lease> {
+    let mut options = LeaseOptions::new(OwnerKind::Client, "drop");
+    options.is_delegated = true;
+    client.open_lease(options).await
+}
+
+/// Returns the name of a view that reads one of the dropped `ids`. A creation or a replacement that
+/// commits its definition after the first read here finds its input dropped, and fails.
+async fn find_late_reader(client: &Client, ids: &BTreeSet<CollectionId>) -> Result<Option<String>> {
+    let deadline = Instant::now() + LATE_READER_TIMEOUT;
+    loop {
+        let mut readers = read_outlines(client, None).await?;
+        readers.retain(|it| !it.is_dropping && it.iter_inputs().any(|it| ids.contains(&it.id)));
+        let reader_ids = Vec::from_iter(readers.iter().map(|record| record.view.output.id));
+        let mut entries = client.get_catalog_entries(&reader_ids).await?.into_iter().flatten();
+        let name = entries.find(|entry| !entry.is_dropped).map(|entry| entry.name.to_string());
+        if name.is_none() || Instant::now() >= deadline {
+            return Ok(name);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Drops `collections` and, for a cascade, their readers. Returns the views among them all.
@@ -105,6 +155,7 @@ async fn drop_with_views(
             let outputs = later.records.into_iter().map(|record| record.view.output);
             views.extend(outputs.filter(|output| !known_ids.contains(&output.id)));
         }
+        record_copies(lease).await?;
         for view in &views {
             complete_drop(lease, view).await?;
         }
@@ -188,18 +239,14 @@ fn get_name<'a>(names: &'a ViewNames, output: &'a CollectionReference) -> &'a st
     names.get(&output.id).unwrap_or(&output.name)
 }
 
-/// Returns whether one of `ids` is a view's input or output.
-async fn has_affected_view(
+/// Returns all outlines, or `None` if the credential may not read them and `mode` allows that.
+async fn read_permitted_outlines(
     client: &Client,
-    ids: &BTreeSet<CollectionId>,
     mode: DropMode,
-) -> Result<bool> {
+) -> Result<Option<Vec<DefinitionRecord>>> {
     match read_outlines(client, None).await {
-        Ok(records) => {
-            let views = records.iter().flat_map(DefinitionRecord::iter_definitions);
-            Ok(views.flat_map(|view| view.iter_collections()).any(|it| ids.contains(&it.id)))
-        }
-        Err(error) if error.kind == ErrorKind::Denied && mode == DropMode::Restrict => Ok(false),
+        Ok(outlines) => Ok(Some(outlines)),
+        Err(error) if error.kind == ErrorKind::Denied && mode == DropMode::Restrict => Ok(None),
         Err(error) => {
             let message = format!(
                 "cannot tell whether a view reads the collections, which a forced drop ignores: {}",
@@ -218,6 +265,15 @@ fn describe_incomplete_drop(error: Error) -> Error {
 
 /// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
+    drop_resolved_view(lease, name, None).await
+}
+
+/// Like [`drop_view`], but fails with `not_found` if a view other than `expected_id` has the name.
+pub async fn drop_resolved_view(
+    lease: &Lease,
+    name: &str,
+    expected_id: Option<CollectionId>,
+) -> Result<()> {
     let client = lease.client();
     let defined = read_outlines(client, None).await?;
     repair_records(lease, &defined).await?;
@@ -236,6 +292,10 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let Some(view) = client.find_collections(&[*id]).await?.remove(0) else { return Ok(()) };
     if view.name() != name {
         return Err(Error::new(ErrorKind::NotFound, format!("collection {name} was renamed")));
+    }
+    if expected_id.is_some_and(|expected_id| expected_id != *id) {
+        let message = format!("another view has got the name since the call began: name={name:?}");
+        return Err(Error::new(ErrorKind::NotFound, message));
     }
     match drop_with_views(lease, &[view.pin_name()], DropMode::Restrict, &is_own, &names).await {
         Err(error) if error.kind == ErrorKind::NotFound && !is_rename_error(&error) => Ok(()),

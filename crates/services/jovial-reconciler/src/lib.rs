@@ -17,6 +17,7 @@
 mod catalog;
 mod cluster;
 mod controller;
+mod copies;
 mod creation_hold;
 mod definition;
 mod drops;
@@ -42,14 +43,14 @@ pub use controller::run_controller;
 pub use definition::{
     Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,
 };
-pub use drops::{DropMode, drop_collections, drop_view};
+pub use drops::{DropMode, drop_collections, drop_resolved_view, drop_view};
 pub use replacement::{
     begin_issued_replacement, begin_replacement, replace_view, wait_for_replacement,
 };
 pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;
-pub use tenants::drop_tenant;
+pub use tenants::{drop_resolved_tenant, drop_tenant};
 pub use tokio_util::sync::CancellationToken;
 pub use view_state::{ViewStatus, list_upstream_view_statuses, list_view_statuses};
 pub use worker::run_worker;

@@ -20,8 +20,9 @@ use jovial_client::{
 
 use crate::catalog::{
     check_chains, check_inputs, ignore_conflict, ignore_not_found, list_outlines,
-    read_view_assignments, repair_records, select_visible, validate_plan,
+    read_view_assignments, repair_records, select_live_ids, select_visible, validate_plan,
 };
+use crate::copies::record_copies;
 use crate::creation_hold::CreationHold;
 use crate::definition::DefinitionRecord;
 use crate::outlines::{
@@ -139,6 +140,7 @@ impl Request<'_> {
             self.check_growth(effective).await?;
             // The view's readers may belong to any tenant.
             outlines = list_outlines(client).await?;
+            record_copies(lease).await?;
             hold = Some(self.hold_inputs(&outlines, effective, &output).await?);
         }
         let mut settled = record.clone();
@@ -180,8 +182,36 @@ impl Request<'_> {
         }
         if let Some(hold) = hold {
             hold.release_in_background(vec![output]);
+            Box::pin(self.check_live_inputs(&replacement)).await?;
         }
         Ok(Some(replacement.view))
+    }
+
+    /// Withdraws the committed `replacement` and fails, if an input is dropped. A drop that this check
+    /// misses finds the definition.
+    async fn check_live_inputs(&self, replacement: &DefinitionRecord) -> Result<()> {
+        let withdraw = async {
+            let ids = Vec::from_iter(self.inputs.iter().map(Collection::id));
+            let live_ids = select_live_ids(self.lease.client(), ids.into_iter()).await?;
+            let Some(input) = self.inputs.iter().find(|it| !live_ids.contains(&it.id())) else {
+                return Ok(None);
+            };
+            let remaining = withdraw_successor(self.lease, replacement).await?;
+            Ok::<_, Error>(
+                Some(input).filter(|_| remaining.view.revision != replacement.view.revision),
+            )
+        };
+        match withdraw.await {
+            Ok(None) => Ok(()),
+            Ok(Some(input)) => {
+                Err(Error::new(ErrorKind::NotFound, format!("collection {input} was dropped")))
+            }
+            Err(error) => {
+                let message =
+                    format!("the replacement of view {} may take effect: {error}", self.name);
+                Err(Error::new(ErrorKind::Indeterminate, message))
+            }
+        }
     }
 
     /// Fails if the request is larger than `effective` by more than the tenant's share has left.

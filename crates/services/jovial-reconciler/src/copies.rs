@@ -1,0 +1,141 @@
+//! Which views may have copies of another tenant's rows.
+//!
+//! A view's files keep the rows of an input after a replacement has removed that input, and after
+//! the view's drop until its holds are gone. Its definition does not last that long. So before a definition
+//! ends, the copies of all definitions are recorded in `system/copies`, where a row lasts as long as its view's data.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jovial_client::{
+    Client, CollectionId, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Snapshot,
+    Transaction,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{ensure_table, read_records};
+use crate::definition::{DefinitionRecord, encode_record};
+use crate::outlines::{get_tenant, read_outlines};
+use crate::{CollectionReference, SYSTEM_TENANT};
+
+/// A view that reads or has read a collection of another tenant, directly or through other views.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyRecord {
+    pub view: CollectionReference,
+    /// One of those collections, which stands for all of its tenant.
+    pub origin: CollectionReference,
+}
+
+impl CopyRecord {
+    fn get_key(&self) -> String {
+        format!("{}/{}", get_tenant(&self.origin.name), self.view.id)
+    }
+}
+
+fn get_copies_table_spec() -> CollectionSpec {
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/copies"))
+}
+
+/// Returns the copies of the definitions in `records`, each direct one before those of its readers.
+fn derive_copies(records: &[DefinitionRecord]) -> Vec<CopyRecord> {
+    let edges =
+        records.iter().flat_map(|it| it.iter_inputs().map(|input| (&it.view.output, input)));
+    let edges = Vec::from_iter(edges);
+    let foreign = edges
+        .iter()
+        .copied()
+        .filter(|(view, input)| get_tenant(&view.name) != get_tenant(&input.name));
+    let mut copies = Vec::from_iter(foreign);
+    if copies.is_empty() {
+        return Vec::new();
+    }
+    let mut readers = BTreeMap::<CollectionId, Vec<_>>::new();
+    edges.into_iter().for_each(|(view, input)| readers.entry(input.id).or_default().push(view));
+    let mut visited = BTreeSet::new();
+    copies.retain(|(view, origin)| visited.insert((view.id, get_tenant(&origin.name))));
+    let mut index = 0;
+    while let Some(&(view, origin)) = copies.get(index) {
+        let readers = readers.get(&view.id).into_iter().flatten();
+        let new_readers = readers.filter(|it| visited.insert((it.id, get_tenant(&origin.name))));
+        copies.extend(new_readers.map(|reader| (*reader, origin)));
+        index += 1;
+    }
+    copies.retain(|(view, origin)| get_tenant(&view.name) != get_tenant(&origin.name));
+    let create_record = |(view, origin): (&CollectionReference, &CollectionReference)| CopyRecord {
+        view: view.clone(),
+        origin: origin.clone(),
+    };
+    copies.into_iter().map(create_record).collect()
+}
+
+/// Records the copies of all definitions, and retracts those of deleted views. It does not use the table
+/// if no view reads another tenant.
+pub(crate) async fn record_copies(lease: &Lease) -> Result<()> {
+    match Box::pin(update_copies(lease)).await {
+        // A node of release 0.6.0 denies the table to a session.
+        Err(error) if error.kind == ErrorKind::Denied => {
+            tracing::warn!(%error, "cannot record which views have read another tenant");
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+async fn update_copies(lease: &Lease) -> Result<()> {
+    let (client, spec) = (lease.client(), get_copies_table_spec());
+    let copies = derive_copies(&read_outlines(client, None).await?);
+    if copies.is_empty() {
+        return Ok(());
+    }
+    let mut missing = BTreeMap::from_iter(copies.into_iter().map(|it| (it.get_key(), it)));
+    let mut former: Vec<CopyRecord> = read_records(client, &spec.name).await?;
+    former.retain(|it| missing.remove(&it.get_key()).is_none());
+    let ids = Vec::from_iter(former.iter().map(|it| it.view.id));
+    let former = former.iter().zip(client.get_catalog_entries(&ids).await?);
+    let deleted = former.filter(|(_, entry)| entry.is_none());
+    let deleted_keys = BTreeSet::from_iter(deleted.map(|(it, _)| it.get_key().into_bytes()));
+    if missing.is_empty() && deleted_keys.is_empty() {
+        return Ok(());
+    }
+    let table = ensure_table(client, spec).await?;
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let keys = BTreeSet::from_iter(snapshot.rows(0).map(|row| row.key));
+        for (key, copy) in missing.iter().filter(|(key, _)| !keys.contains(key.as_bytes())) {
+            transaction.write(&table, key.as_bytes(), &encode_record(copy), 1);
+        }
+        for row in snapshot.rows(0).filter(|row| row.diff > 0 && deleted_keys.contains(row.key)) {
+            transaction.write(&table, row.key, row.value, -row.diff);
+        }
+        Ok(())
+    };
+    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
+}
+
+/// Lists the copies of the rows of `tenant`. Their views may be hidden, dropped or deleted.
+pub(crate) async fn list_copies(client: &Client, tenant: &str) -> Result<Vec<CopyRecord>> {
+    // A copy is recorded before its definition ends, so this order misses none.
+    let mut copies = derive_copies(&read_outlines(client, None).await?);
+    copies.extend(read_records(client, &get_copies_table_spec().name).await?);
+    copies.retain(|it| get_tenant(&it.origin.name) == tenant);
+    Ok(copies)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::definition::tests::create_definition;
+
+    #[test]
+    fn derive_copies_through_chains_of_views() {
+        let tenants = ["a", "b", "b", "a", "c", "c"];
+        let create_record = |(output, inputs): (u32, &[u32])| {
+            let mut view = create_definition(output, inputs);
+            for it in view.inputs.iter_mut().chain([&mut view.output]) {
+                it.name = format!("{}/{}", tenants[it.id.0 as usize], it.id);
+            }
+            DefinitionRecord::new(view)
+        };
+        let records = [(1, &[0, 0][..]), (2, &[1]), (3, &[2]), (5, &[4])].map(create_record);
+        let keys = Vec::from_iter(derive_copies(&records).iter().map(CopyRecord::get_key));
+        assert_eq!(keys, ["a/1", "b/3", "a/2"]);
+    }
+}
