@@ -1,10 +1,14 @@
 """`tenant drop --wait` must end, leave no row or key, and spare other tenants (docs/tenants.md)."""
 
+import contextlib
+import json
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import jovial
+import pytest
 
 from cluster import (
     SESSION_INDEX,
@@ -166,3 +170,44 @@ def test_keep_other_holds_when_lease_that_delays_erasure_is_revoked(cluster, is_
         assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
         assert len(cluster.run_step("hold", "list", "shop/orders").lines) == 1
         assert client.read("shop/orders", timestamp=hold.timestamp).rows == []
+
+
+LATE_DROPS = {
+    "drop-tenant": ({"tenant": "acme"}, ("tenant", "drop", "acme", "--wait")),
+    "drop-collections": ({"names": ["acme/orders"]}, ("collection", "drop", "acme/orders")),
+}
+
+
+def reuse_dropped_name(cluster, call_name):
+    cluster.run_step(*LATE_DROPS[call_name][1])
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders", [KEY])
+
+
+@pytest.mark.parametrize("call_name", LATE_DROPS)
+def test_drop_no_later_owner_of_name_after_pause_of_session(cluster, call_name):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    session = cluster.processes[f"session{SESSION_INDEX}"]
+    with contextlib.closing(cluster.connect_session()) as connection:
+        session.send_signal(signal.SIGSTOP)
+        body = json.dumps(LATE_DROPS[call_name][0])
+        connection.request("POST", f"/v1/{call_name}", body, {"grpc-timeout": "2S"})
+        # The caller's deadline passes.
+        time.sleep(2)
+        reuse_dropped_name(cluster, call_name)
+        session.send_signal(signal.SIGCONT)
+        connection.getresponse().read()
+    assert KEY in cluster.run_command("read", "acme/orders").text
+
+
+@pytest.mark.known_issue("a drop has no field that voids a copy which a proxy delivers late")
+def test_drop_no_later_owner_of_name_after_delay_in_proxy(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    reuse_dropped_name(cluster, "drop-collections")
+    if not is_control:
+        cluster.call_session("drop-collections", **LATE_DROPS["drop-collections"][0])
+    assert KEY in cluster.run_command("read", "acme/orders").text

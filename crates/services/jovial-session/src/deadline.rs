@@ -1,14 +1,16 @@
 //! Applies the header `grpc-timeout` to a call of either protocol, and to its calls to the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::future::OptionFuture;
 use jovial_client::{Client, Error, ErrorKind, MAX_TIMEOUT, Result};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::session::Session;
 use crate::transport::{find_call_name, get_error_encoder, refuse_call};
 
 const TIMEOUT_HEADER: &str = "grpc-timeout";
@@ -39,18 +41,48 @@ const QUERY_CALLS: &[&str] = &[
     "add_holds",
 ];
 
-pub async fn enforce_deadline(request: Request, next: Next) -> Response {
-    let Some(value) = request.headers().get(TIMEOUT_HEADER) else { return next.run(request).await };
-    let encode_error = get_error_encoder(&request);
-    let Some(timeout) = value.to_str().ok().and_then(parse_timeout) else {
+/// The calls that act on whatever has a name when they run. Their callers may repeat them after a timeout
+/// and use the name again, so their timeouts include the time that they may have waited for a stalled session.
+const NAME_CALLS: &[&str] = &[
+    "drop_collections",
+    "drop_view",
+    "drop_savepoint",
+    "drop_tenant",
+    "rename_collection",
+    "swap_collections",
+];
+
+pub async fn enforce_deadline(
+    State(session): State<Arc<Session>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let header = request.headers().get(TIMEOUT_HEADER);
+    let timeout = header.and_then(|value| parse_timeout(value.to_str().ok()?));
+    if let Some(value) = header.filter(|_| timeout.is_none()) {
         let error = Error::invalid(format!(
             "{TIMEOUT_HEADER} must be up to {MAX_DIGIT_COUNT} digits and one of H, M, S, m, u and n: value={value:?}"
         ));
         return refuse_call(request, error).await;
-    };
-    let is_query = find_call_name(request.uri().path()).is_none_or(|it| QUERY_CALLS.contains(&it));
+    }
+    let (name, mut start) = (find_call_name(request.uri().path()), Instant::now());
+    if name.is_some_and(|it| NAME_CALLS.contains(&it)) {
+        let now = start;
+        start = session.stalls.get_earliest_arrival(now);
+        if now - start > timeout.unwrap_or(session.client.timeout()) {
+            let message = format!(
+                "the call may have arrived while the session was stalled, longer ago than its timeout: \
+                 max_age={:?}",
+                now - start
+            );
+            return refuse_call(request, Error::new(ErrorKind::Unavailable, message)).await;
+        }
+    }
+    let Some(timeout) = timeout else { return next.run(request).await };
+    let encode_error = get_error_encoder(&request);
+    let is_query = name.is_none_or(|it| QUERY_CALLS.contains(&it));
     let kind = if is_query { ErrorKind::Unavailable } else { ErrorKind::Indeterminate };
-    let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+    let deadline = start + timeout.min(MAX_TIMEOUT);
     let response = timeout_at(deadline, Client::run_with_deadline(deadline, next.run(request)));
     response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
 }

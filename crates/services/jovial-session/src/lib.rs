@@ -16,6 +16,7 @@ mod listen_budget;
 mod metrics;
 mod registry;
 mod session;
+mod stalls;
 mod traces;
 mod transport;
 

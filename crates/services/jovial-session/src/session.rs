@@ -25,6 +25,7 @@ use crate::limits::{
 };
 use crate::listen_budget::ListenBudget;
 use crate::registry::Registry;
+use crate::stalls::StallDetector;
 use crate::{SessionOptions, idempotency};
 
 /// Longer than a reservation lasts in the store.
@@ -71,6 +72,7 @@ pub struct Session {
     pub orphan_ends: OrphanEnds,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
+    pub stalls: StallDetector,
     lease: watch::Sender<Option<Lease>>,
 }
 
@@ -99,6 +101,7 @@ impl Session {
             interrupted_sources: Arc::default(),
             orphan_ends: OrphanEnds::default(),
             detached_calls: TaskTracker::new(),
+            stalls: StallDetector::new(Instant::now()),
             lease: watch::Sender::default(),
         }
     }

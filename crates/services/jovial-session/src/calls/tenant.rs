@@ -34,13 +34,16 @@ impl Session {
     ) -> Result<api::DropTenantResponse> {
         caller.authorize_tenant_drop(&request.tenant)?;
         let permit = self.take_name_memory(caller, std::slice::from_ref(&request.tenant))?;
+        // The end of the call stops this, so a change that runs late drops no later tenant.
+        let id = self.client.describe_tenant(&request.tenant).await?.entry.id;
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let client = self.client.clone();
         let remove = async move {
             let _slot = slot;
-            jovial_reconciler::drop_tenant(&client, &request.tenant, request.force).await
+            jovial_reconciler::drop_resolved_tenant(&client, &request.tenant, id, request.force)
+                .await
         };
-        let id = self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
+        self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropTenantResponse { tenant_id: id.0 })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_api as api;
-use jovial_client::{Error, Result, Timestamp, split_collection_name};
+use jovial_client::{Error, ErrorKind, Result, Timestamp, split_collection_name};
 use jovial_reconciler::{ExternalWorkload, ViewSpec, ViewStatus, Workload};
 
 use crate::access::Caller;
@@ -76,10 +76,15 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         let lease = self.get_lease().await?;
         let permit = self.take_name_memory(caller, std::slice::from_ref(&request.name))?;
+        // The end of the call stops this, so a change that runs late drops no later view.
+        let id = match self.client.resolve_current_collections(&[&request.name]).await {
+            Err(error) if error.kind == ErrorKind::NotFound => None,
+            views => Some(views?[0].id()),
+        };
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let remove = async move {
             let _slot = slot;
-            jovial_reconciler::drop_view(&lease, &request.name).await
+            jovial_reconciler::drop_resolved_view(&lease, &request.name, id).await
         };
         self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropViewResponse {})

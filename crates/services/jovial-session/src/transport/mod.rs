@@ -91,7 +91,9 @@ use for_unary_control_calls;
 pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     let (grpc_router, report_health) = grpc::create_router(&session);
     let router = admission::limit_requests(grpc_router.merge(http::create_router(&session)));
-    let router = router.layer(axum::middleware::from_fn(crate::deadline::enforce_deadline));
+    let enforce_deadline = crate::deadline::enforce_deadline;
+    let router =
+        router.layer(axum::middleware::from_fn_with_state(Arc::clone(&session), enforce_deadline));
     let router = router.layer(axum::middleware::from_fn(accounting::record_call));
     let connections = TaskTracker::new();
     let max_connections = get_connection_limit();
@@ -117,7 +119,8 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
             });
         }
     };
-    session.shutdown.run_until_cancelled(futures::future::join(accept, report_health)).await;
+    let serve = futures::future::join3(accept, report_health, session.stalls.run_ticks());
+    session.shutdown.run_until_cancelled(serve).await;
     drop(listener);
     connections.close();
     session.detached_calls.close();
