@@ -10,14 +10,15 @@ use jovial_proto::control::{
     Settings, TenantDescription, Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
-use jovial_proto::{Rejection, Request, Response};
+use jovial_proto::{Refusal, Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
 
+use crate::backoff::Backoff;
 use crate::catalog::Selection;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
-use crate::transport::{Call, extract_response};
+use crate::transport::{Call, Failure, extract_response};
 use crate::{Client, Collection};
 
 /// How long a query of every node waits for one of them.
@@ -121,6 +122,22 @@ impl Client {
     /// Returns the hold sets on `collections`, or on every collection if it is empty. A set that
     /// spans partitions appears once for each.
     pub async fn list_holds(&self, collections: &[Collection]) -> Result<Vec<HoldDescription>> {
+        let (deadline, backoff) = (self.get_deadline(), Backoff::default());
+        loop {
+            match self.list_holds_once(collections).await {
+                // The catalog learns of a move or a deletion after the partition.
+                Err(Failure::Refused(Refusal::Moved { .. })) => {
+                    backoff.wait_within(deadline, "a collection is being moved or deleted").await?;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    async fn list_holds_once(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Vec<HoldDescription>, Failure> {
         let mut batches = Vec::<(GroupId, Vec<CollectionId>)>::new();
         if collections.is_empty() {
             let topology = self.get_topology().await?;
@@ -128,7 +145,6 @@ impl Client {
                 topology.partitions().iter().map(|partition| (partition.group, Vec::new())),
             );
         } else {
-            // A partition answers for a collection that has left it with no holds, not a refusal.
             let ids: Vec<_> = collections
                 .iter()
                 .map(Collection::id)
@@ -154,7 +170,7 @@ impl Client {
                 sets.extend(page.sets);
                 after = page.next;
                 if after.is_none() {
-                    return Result::<_>::Ok(sets);
+                    return Result::<_, Failure>::Ok(sets);
                 }
             }
         };

@@ -93,6 +93,22 @@ async fn read_dropped_source_only_with_its_own_history_version() {
     read_version(2).expect_error("not_found");
 }
 
+#[tokio::test]
+async fn list_holds_while_partitions_delete_other_collections() {
+    let Fixture { client, lease, .. } = &Fixture::start().await;
+    let specs = Vec::from_iter((0..16).map(|index| CollectionSpec::table(format!("a/t{index}"))));
+    let tables = client.create_collections(&specs).await.unwrap();
+    let (_, _hold) = lease.hold_timestamp(&tables[..1], ReadTime::Latest).await.unwrap();
+    client.drop_collections(&tables).await.unwrap();
+    let unheld_ids = Vec::from_iter(tables[1..].iter().map(Collection::id));
+    let list_until_deleted = async {
+        while client.find_collections(&unheld_ids).await.unwrap().iter().any(Option::is_some) {
+            assert_eq!(client.list_holds(&tables).await.unwrap().len(), 1);
+        }
+    };
+    tokio::time::timeout(TIMEOUT, list_until_deleted).await.unwrap();
+}
+
 /// Reads one of a held, dropped table (index 0) and its successor while the other has no quorum.
 async fn read_without_partition_of_other_table(read_index: usize) {
     let mut cluster = TestCluster::start(5);
