@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use common::{Running, TestCluster, create_command, run_command, wait_until};
 use jovial_cluster::{ReservedPort, Signal};
 use serde_json::Value;
+use tempfile::NamedTempFile;
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/small.toml");
 
@@ -22,13 +23,19 @@ fn create_bench_command(work_directory: &Path, overrides: &[&str]) -> Command {
 /// Runs the small workload, and returns its report. Checks that it left no file behind.
 #[track_caller]
 fn run_workload(overrides: &[&str]) -> Value {
-    let directory = tempfile::tempdir().unwrap();
-    let report = run_command(create_bench_command(directory.path(), overrides), "")
-        .expect_success()
-        .remove(0);
+    run_workload_with_page(overrides).0
+}
+
+/// Like [`run_workload`], and also returns the HTML report.
+#[track_caller]
+fn run_workload_with_page(overrides: &[&str]) -> (Value, String) {
+    let (directory, page_file) = (tempfile::tempdir().unwrap(), NamedTempFile::new().unwrap());
+    let mut command = create_bench_command(directory.path(), overrides);
+    command.arg("--html").arg(page_file.path());
+    let report = run_command(command, "").expect_success().remove(0);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     assert_complete(&report);
-    report
+    (report, std::fs::read_to_string(page_file).unwrap())
 }
 
 #[track_caller]
@@ -125,7 +132,8 @@ fn delay_links_between_zones_through_partition() {
 fn fail_run_whose_audit_is_incomplete() {
     let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     let mut command = cluster.create_command(&["bench", WORKLOAD, "--work-dir"]);
-    command.arg(directory.path());
+    let page_file = NamedTempFile::new().unwrap();
+    command.arg(directory.path()).arg("--html").arg(page_file.path());
     for assignment in ["listens.tables=0", "topology.controllers=0"] {
         command.args(["--set", assignment]);
     }
@@ -146,6 +154,9 @@ fn fail_run_whose_audit_is_incomplete() {
         "{}",
         finished.get_stderr()
     );
+    let page = std::fs::read_to_string(page_file).unwrap();
+    assert!(page.contains(r#"<p class="fail">Not verified: the final audit"#), "{page}");
+    assert!(!page.contains(r#"class="pass""#), "{page}");
 }
 
 #[test]
@@ -169,11 +180,17 @@ fn inject_every_store_fault() {
     let faults =
         (0..).zip(actions).map(|(index, action)| format_fault(1 + 4 * index, 2, action, "store"));
     let faults = format!("faults=[{}]", Vec::from_iter(faults).join(","));
-    let report = run_workload(&["duration_secs=21", "topology.store_nodes=5", &faults]);
+    let (report, page) =
+        run_workload_with_page(&["duration_secs=21", "topology.store_nodes=5", &faults]);
+    assert!(page.contains(r#"<p class="pass">0 violations"#) && !page.contains("NaN"), "{page}");
     for (index, action) in actions.into_iter().enumerate() {
         let label = report["timeline"][2 + 4 * index]["faults"][0].as_str();
         assert_eq!(label, report["faults"][index]["description"].as_str());
         assert_eq!(report["faults"][index]["action"], action);
+        // The fault is shaded in each of the four charts, and has a row in the table.
+        let label = label.unwrap();
+        assert_eq!(page.matches(&format!("<title>{label}</title></rect>")).count(), 4, "{page}");
+        assert!(page.contains(&format!("<tr><td>{label}</td>")), "{page}");
     }
 }
 
