@@ -73,7 +73,7 @@ impl Client {
             result => result?,
         };
         let transaction_lease = description.undecided.as_ref().map(|(lease, _)| *lease);
-        let writer_lease = transaction_lease.or(description.writer.map(|(_, lease)| lease));
+        let writer_lease = transaction_lease.or(get_handle_lease(&description));
         let (writer, writer_name) = client.find_lease(writer_lease).await;
         let holds = self.report_holds(std::slice::from_ref(collection)).await?;
         let savepoints = match description.savepoint_since {
@@ -122,6 +122,12 @@ pub fn is_upper_in_gap(description: &CollectionDescription) -> bool {
     description.gaps.iter().any(|(_, end)| *end == description.upper)
 }
 
+/// Returns the lease of a source's valid write handle. A rename, a swap or a forced recovery fences
+/// the handle by recording the id 0, which no lease has.
+fn get_handle_lease(description: &CollectionDescription) -> Option<LeaseId> {
+    description.writer.map(|(_, lease)| lease).filter(|lease| *lease != LeaseId(0))
+}
+
 fn explain_upper(
     kind: CollectionKind,
     description: &CollectionDescription,
@@ -145,6 +151,9 @@ fn explain_upper(
         }
         (CollectionKind::Source, _) if description.writer.is_none() => {
             "no write handle has been opened".into()
+        }
+        (CollectionKind::Source, _) if get_handle_lease(description).is_none() => {
+            "no write handle has been opened since its rename, swap or forced recovery".into()
         }
         (CollectionKind::Source, _) => format!("it advances when its writer appends: {writer}"),
         (CollectionKind::Table, _) if lag <= CURRENT_UPPER_LAG => return position,

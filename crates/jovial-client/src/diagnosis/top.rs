@@ -111,6 +111,16 @@ impl Client {
     /// Reports the busiest tenants or collections. It needs one reachable node and no quorum, and a
     /// silent node delays it by 2 s. A tenant's credential sees its own tenant only.
     pub async fn report_top(&self, options: &TopOptions) -> Result<TopReport> {
+        self.report_top_among(options, &[]).await
+    }
+
+    /// Like [`Self::report_top`], with rows only for `names`, unless it is empty. The total is unchanged.
+    #[doc(hidden)]
+    pub async fn report_top_among(
+        &self,
+        options: &TopOptions,
+        names: &[&str],
+    ) -> Result<TopReport> {
         let TopOptions { by, sort, tenant, limit } = options.clone();
         if !(1..=MAX_TOP_ROWS).contains(&limit) {
             let message = format!("limit must be from 1 to {MAX_TOP_ROWS}: limit={limit}");
@@ -122,7 +132,7 @@ impl Client {
             grouping: by,
             sort_key: sort,
             tenant,
-            names: Vec::new(),
+            names: names.iter().copied().map(Arc::from).collect(),
             limit: (limit * CANDIDATES_PER_ROW) as u32,
         };
         let mut listing = self.sum_activity(&query, &mut nodes, &mut missing_nodes).await?;

@@ -4,13 +4,23 @@ const POLL_INTERVAL_MS = 1000;
 // Figures are out of date after this long without a report.
 const MAX_REPORT_AGE_MS = 5000;
 const LOOKUP_INTERVAL_MS = 5000;
+// A link that is pressed for longer than this may move.
+const MAX_PRESS_MS = 30_000;
 const CHART_PERIOD_MS = 120_000;
 const CHART = { width: 400, height: 150, left: 44, top: 8, bottom: 18 };
 
 const points = [];
 let previousSamples = new Map();
 let isStoreUnavailable = false;
+// How often `isStoreUnavailable` has changed.
+let availabilityVersion = 0;
+let isOverviewOutdated = false;
 let lookupCount = 0;
+// Whether a lookup's report `isShown` and the next `isOverdue`, and the `availabilityVersion` at its request.
+let lookupState = {};
+// While a link is pressed: the timer that ends the press, and the contents to set then, by element id.
+let pressTimer = null;
+const deferredContents = new Map();
 
 // These characters in a name would reorder the text after it.
 const escapeBidiControls = (text) => text.replace(/\p{Bidi_Control}/gu, (control) => `\\u{${control.codePointAt(0).toString(16)}}`);
@@ -30,20 +40,44 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-// An element is not refreshed while text in it is selected, so that the text can be copied.
+// An element is not refreshed while text in it is selected, so that the text can be copied. None is
+// refreshed while a link is pressed, because a click needs the same link under the pointer at its release.
 function setContent(id, ...children) {
+  if (pressTimer !== null) return void deferredContents.set(id, children);
   const element = document.getElementById(id);
   const selection = document.getSelection();
   if (element.classList.toggle("paused", !selection.isCollapsed && selection.containsNode(element, true))) return;
   const updated = element.cloneNode();
   updated.append(...children.map(escapeChild));
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+  if (!updated.isEqualNode(element)) replaceKeepingFocus(element, updated.childNodes);
+}
+
+// The focus passes to the same link among `nodes`, or to `element` if they lack it.
+function replaceKeepingFocus(element, nodes) {
+  const focused = document.activeElement;
+  const listEqualLinks = () => [...element.querySelectorAll("a")].filter((link) => link.href === focused.href);
+  const index = listEqualLinks().indexOf(focused);
+  element.replaceChildren(...nodes);
+  if (index < 0) return;
+  const links = listEqualLinks();
+  (links[index] ?? links[0] ?? Object.assign(element, { tabIndex: -1 })).focus({ preventScroll: true });
+}
+
+function endPressAfter(delayMs) {
+  clearTimeout(pressTimer);
+  pressTimer = setTimeout(() => {
+    pressTimer = null;
+    deferredContents.forEach((children, id) => setContent(id, ...children));
+    deferredContents.clear();
+  }, delayMs);
 }
 
 const showSection = (id, isShown) => (document.getElementById(id).closest("section").hidden = !isShown);
 const createLink = (name) => Object.assign(createElement("a", "", name), { href: `#${encodeURIComponent(name)}` });
 const createProse = (...children) => createElement("span", "prose", ...children);
-const createLinks = (names) => names.flatMap((name, index) => [index ? ", " : "", createLink(name)]);
+// A collection whose name is unknown is reported as `#ID`, which cannot be looked up.
+const createCollectionLink = (name) => (name.includes("/") ? createLink(name) : name);
+const createLinks = (names) => names.flatMap((name, index) => [index ? ", " : "", createCollectionLink(name)]);
 const createState = (view) => view && createElement("span", view.state, view.state);
 const setNote = (id, text) => setContent(id, createElement("span", "note", text));
 const formatNumber = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
@@ -60,7 +94,7 @@ function formatSeconds(seconds) {
   return `${(seconds / divisor).toFixed(1)} ${unit}`;
 }
 
-const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", createElement("span", "cell", cell))));
 
 // `columns` maps each heading to the function that gives a row's cell.
 function createTable(rows, columns) {
@@ -147,7 +181,9 @@ function computePoint({ status, samples, latency_bounds_secs: bounds }) {
 function renderHealth(health, summary, attention) {
   const [textContent, style] = health === "healthy" && attention.length ? ["needs attention", "attention"] : [health, health];
   Object.assign(document.getElementById("health"), { textContent, className: `badge ${style}` });
-  document.querySelector("main").classList.toggle("outdated", health === "unknown");
+  isOverviewOutdated = health === "unknown";
+  document.querySelector("main").classList.toggle("outdated", isOverviewOutdated);
+  renderLookupState();
   setContent("summary", summary);
   setContent("attention", ...attention.map((text) => createElement("li", "", text)));
 }
@@ -161,8 +197,9 @@ function renderOverview(overview) {
     Views: status.view_count,
   });
   const summary = facts.map(([name, value]) => `${name}: ${value?.toLocaleString("en") ?? "unknown"}`).join(" · ");
-  renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);
+  if (isStoreUnavailable === status.available) availabilityVersion++;
   isStoreUnavailable = !status.available;
+  renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);
   if (isStoreUnavailable) renderFrontiersError("a group is unavailable.");
   showSection("views", status.unhealthy_views.length > 0);
   renderTable("views", status.unhealthy_views, {
@@ -203,14 +240,20 @@ function formatLag(row) {
   return row.lag_secs != null ? formatSeconds(row.lag_secs) : row.upper ? `at offset ${row.upper}` : "never written";
 }
 
+function formatHolder(hold) {
+  if (hold.savepoint != null) return `savepoint ${hold.savepoint} (expires in ${formatSeconds(hold.remaining_ttl_secs)})`;
+  return hold.owner ? formatProcess(hold.owner) : `lease ${hold.lease}`;
+}
+
+// A row is a lease or a savepoint. A continuous backup's savepoint has scopes instead of collections.
 const HOLD_COLUMNS = {
-  Owner: (hold) => (hold.owner ? formatProcess(hold.owner) : `lease ${hold.lease}`),
-  Lease: (hold) => hold.lease,
-  Holds: (hold) => hold.hold_count.toLocaleString("en"),
-  "Oldest on": (hold) => createLink(hold.collection),
-  "Also on": (hold) => createElement("span", "", ...createLinks(hold.other_collections), hold.has_more_collections ? " and more" : ""),
+  Owner: formatHolder,
   "Behind by": (hold) => formatSeconds(hold.lag_secs),
-  "Age of the hold set": (hold) => formatSeconds(hold.age_secs),
+  "Oldest on": (hold) => (hold.collection == null ? hold.scopes.map((scope) => `${scope}*`).join(", ") : createCollectionLink(hold.collection)),
+  Lease: (hold) => hold.lease ?? "–",
+  Holds: (hold) => hold.hold_count?.toLocaleString("en") ?? "–",
+  "Age of the hold set": (hold) => (hold.age_secs == null ? "–" : formatSeconds(hold.age_secs)),
+  "Also on": (hold) => createElement("span", "", ...createLinks(hold.other_collections), hold.has_more_collections ? " and more" : ""),
 };
 
 function renderFrontiers({ holds, lagging }) {
@@ -224,10 +267,13 @@ function renderFrontiersError(message) {
   ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`));
 }
 
-function createTopTable({ by, rows, total, missing_nodes: missingNodes }) {
+const createTopWarnings = ({ missing_nodes: missingNodes }) =>
+  Object.entries(missingNodes).map(([node, message]) => createElement("p", "attention", `The share of node ${node} is missing: ${message}`));
+
+function createTopTable({ by, rows, total }, totalLabel) {
   const formatMillis = (seconds) => (seconds == null ? "–" : `${formatNumber(1000 * seconds)} ms`);
-  const table = createTable([...rows, total], {
-    [by === "tenant" ? "Busiest tenants" : "Busiest collections"]: (row) => (row === total ? "All" : createLink(row.name)),
+  return createTable([...rows, total], {
+    [by === "tenant" ? "Busiest tenants" : "Busiest collections"]: (row) => (row === total ? totalLabel : createLink(row.name)),
     Load: (row) => `${(100 * row.load_share).toFixed(1)}%`,
     Cores: (row) => row.load_cores.toFixed(3),
     "Writes/s": (row) => formatNumber(row.writes_per_sec),
@@ -240,64 +286,116 @@ function createTopTable({ by, rows, total, missing_nodes: missingNodes }) {
     "Refusals/s": (row) => formatNumber(row.refusals_per_sec),
     Lag: (row) => formatSeconds(row.lag_secs),
   });
-  const notes = Object.entries(missingNodes).map(([node, message]) => createElement("p", "attention", `The share of node ${node} is missing: ${message}`));
-  return createElement("div", "", table, ...notes);
 }
 
-function createLookupTables({ tenant, top, match_count: matchCount, collections, explanation }) {
+function renderTop(report) {
+  setContent("top-warnings", ...createTopWarnings(report));
+  setContent("top", createTopTable(report, "All"));
+}
+
+function renderTopError(message) {
+  setContent("top-warnings");
+  setNote("top", `Unknown: ${message}`);
+}
+
+function createTenantTable(tenant) {
   const formatQuota = (count, suffix = "") => (count == null ? "none" : formatBytes(count) + suffix);
   const formatStored = () => (tenant.stored_bytes == null ? "not measured yet" : formatBytes(tenant.stored_bytes));
-  const tables = [
-    createTable([tenant], {
-      Tenant: () => createLink(tenant.name),
-      Collections: () => tenant.collection_count.toLocaleString("en"),
-      Stored: () => (tenant.is_over_storage_quota ? createElement("span", "failed", `${formatStored()}, over its quota`) : formatStored()),
-      "Storage quota": () => formatQuota(tenant.storage_quota_bytes),
-      "Write quota": () => formatQuota(tenant.write_quota_bytes_per_sec, "/s"),
-    }),
-    createTable(collections.sort(compareBy("name")), {
-      Collection: (row) => createLink(row.name),
-      Kind: (row) => row.kind,
-      Partition: (row) => row.partition,
-      Cluster: (row) => row.view?.cluster,
-      Inputs: (row) => createElement("span", "", ...createLinks(row.inputs ?? [])),
-      State: (row) => createState(row.view),
-      Cause: (row) => row.view?.cause && createProse(row.view.cause),
-    }),
-  ];
-  if (matchCount > collections.length) {
-    tables.push(createElement("p", "note", `${collections.length} of ${matchCount} collections. Look up a prefix for the others.`));
-  }
-  if (explanation) {
-    tables.push(createTable(["upper", "since"], {
-      Frontier: (field) => field,
-      Timestamp: (field) => explanation[field] ?? "unknown",
-      Reason: (field) => createProse(explanation[`${field}_reason`]),
-    }));
-    if (explanation.holds.length) tables.push(createTable(explanation.holds, HOLD_COLUMNS));
-  }
-  // A tenant's busiest collections go above its list, which can be long.
-  tables.splice(explanation ? tables.length : 1, 0, createTopTable(top));
-  return tables;
+  return createTable([tenant], {
+    Tenant: () => createLink(tenant.name),
+    State: () => createElement("span", tenant.erasure == null ? "" : "attention", tenant.state),
+    Collections: () => tenant.collection_count.toLocaleString("en"),
+    Stored: () => (tenant.is_over_storage_quota ? createElement("span", "failed", `${formatStored()}, over its quota`) : formatStored()),
+    "Storage quota": () => formatQuota(tenant.storage_quota_bytes),
+    "Write quota": () => formatQuota(tenant.write_quota_bytes_per_sec, "/s"),
+  });
 }
 
-// Looks up the name in the fragment of the page's address, and repeats that until the name changes.
+const createCollectionTable = (collections) =>
+  createTable(collections.sort(compareBy("name")), {
+    Collection: (row) => createLink(row.name),
+    Kind: (row) => row.kind,
+    Partition: (row) => row.partition,
+    Cluster: (row) => row.view?.cluster,
+    Inputs: (row) => createElement("span", "", ...createLinks(row.inputs ?? [])),
+    State: (row) => createState(row.view),
+    Cause: (row) => row.view?.cause && createProse(row.view.cause),
+  });
+
+const createFrontierTable = (explanation) =>
+  createTable(["upper", "since"], {
+    Frontier: (field) => field,
+    Timestamp: (field) => explanation[field] ?? "unknown",
+    Reason: (field) => createProse(explanation[`${field}_reason`]),
+  });
+
+// The list of collections comes last, because it can be long.
+function createLookupContent(name, report) {
+  const { tenant, top, match_count: matchCount, collections, explanation, holders, dropped_holders: droppedHolders } = report;
+  const createNote = (text) => createElement("p", "note", text);
+  const createWarning = (text) => createElement("p", "attention", text);
+  const exactMatches = collections.filter((row) => row.name === name);
+  const otherMatches = collections.filter((row) => row.name !== name);
+  const hasPrefix = name.length > tenant.name.length + 1;
+  const content = [];
+  if (hasPrefix && !explanation) content.push(createWarning(`There is no collection "${name}".`));
+  if (tenant.erasure != null) content.push(createWarning(`The tenant is dropped: ${tenant.erasure}.`));
+  content.push(createTenantTable(tenant));
+  if (explanation) content.push(createCollectionTable(exactMatches), createFrontierTable(explanation));
+  if (holders?.length) content.push(createTable(holders, HOLD_COLUMNS));
+  if (droppedHolders.length) content.push(createNote("Dropped collections that are still held:"), createTable(droppedHolders, HOLD_COLUMNS));
+  if (matchCount) content.push(...createTopWarnings(top), createTopTable(top, "Whole tenant"));
+  if (hasPrefix && otherMatches.length) content.push(createNote(`Other collections whose names start with "${name}":`));
+  if (matchCount > collections.length) content.push(createNote(`${collections.length} of ${matchCount} collections. Look up a prefix for the others.`));
+  if (otherMatches.length) content.push(createCollectionTable(otherMatches));
+  return content;
+}
+
+// A lookup that was requested during the present outage stays current, since it says which partition is unavailable.
+function renderLookupState() {
+  const { isShown, isOverdue, requestVersion } = lookupState;
+  const isOutdated = Boolean(isShown && (isOverviewOutdated || isOverdue || (isStoreUnavailable && requestVersion !== availabilityVersion)));
+  document.getElementById("lookup").classList.toggle("outdated", isOutdated);
+  document.getElementById("lookup-warning").hidden = !isOutdated;
+}
+
+// Looks up the name in the fragment of the page's address, and repeats that until the next call.
 async function startLookup() {
   const lookupNumber = ++lookupCount;
+  const setState = (state) => {
+    if (lookupNumber !== lookupCount) return;
+    lookupState = state;
+    renderLookupState();
+  };
   const name = new URLSearchParams(`name=${location.hash.slice(1).replaceAll("+", "%2B")}`).get("name");
   document.forms.search.elements.name.value = name;
   document.getSelection().removeAllRanges();
   showSection("lookup", name !== "");
   setContent("lookup-title", name);
   setNote("lookup", "Loading.");
+  setState({});
   if (name) window.scrollTo(0, 0);
   // Without the slash, the browser would resolve a tenant named `..` as a path.
   const path = `api/lookup/${encodeURIComponent(name.includes("/") ? name : `${name}/`)}`;
   while (name && lookupNumber === lookupCount) {
-    const children = await fetchReport(path).then(createLookupTables, (error) => [createElement("span", "note", error.message)]);
-    if (lookupNumber === lookupCount) setContent("lookup", ...children);
+    const requestVersion = availabilityVersion;
+    const timer = setTimeout(() => setState({ ...lookupState, isOverdue: true }), MAX_REPORT_AGE_MS - POLL_INTERVAL_MS);
+    const report = await fetchReport(path).catch((error) => error);
+    clearTimeout(timer);
+    if (lookupNumber !== lookupCount) return;
+    const isShown = !(report instanceof Error);
+    if (isShown) setContent("lookup", ...createLookupContent(name, report));
+    else setNote("lookup", report.message);
+    setState({ isShown, requestVersion });
     await new Promise((resolve) => setTimeout(resolve, LOOKUP_INTERVAL_MS));
   }
+}
+
+// The browser reports no change if `fragment` is the current one.
+function openFragment(fragment) {
+  const previous = location.href;
+  location.hash = fragment;
+  if (location.href === previous) startLookup();
 }
 
 function renderOverviewError(message) {
@@ -329,16 +427,15 @@ pollReport(() => "api/overview", MAX_REPORT_AGE_MS, renderOverview, renderOvervi
 // This report visits every collection, so it may take longer.
 pollReport(() => "api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, renderFrontiersError);
 const topOptions = document.forms["top-options"].elements;
-pollReport(
-  () => `api/top/${topOptions.by.value}/${topOptions.sort.value}`,
-  MAX_REPORT_AGE_MS,
-  (report) => setContent("top", createTopTable(report)),
-  (message) => setNote("top", `Unknown: ${message}`),
-);
+pollReport(() => `api/top/${topOptions.by.value}/${topOptions.sort.value}`, MAX_REPORT_AGE_MS, renderTop, renderTopError);
 
 document.forms.search.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = encodeURIComponent(event.target.elements.name.value.trim());
+  openFragment(encodeURIComponent(event.target.elements.name.value));
 });
+document.addEventListener("click", (event) => event.target.closest("a")?.href === location.href && startLookup());
+document.addEventListener("pointerdown", (event) => event.target.closest("a") && endPressAfter(MAX_PRESS_MS));
+// The click follows `pointerup` in the same task.
+["pointerup", "pointercancel"].forEach((type) => document.addEventListener(type, () => pressTimer !== null && endPressAfter(0)));
 window.addEventListener("hashchange", startLookup);
 startLookup();

@@ -9,6 +9,7 @@
 
 mod activity_metrics;
 mod exposition;
+mod holders;
 mod lookup;
 mod metrics;
 mod probe;

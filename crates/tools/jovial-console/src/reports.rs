@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::Console;
+use crate::holders::report_holders;
 
 const OVERVIEW_PERIOD: Duration = Duration::from_millis(900);
 /// Longer, because this report visits every collection and every hold.
@@ -160,7 +161,6 @@ async fn build_frontiers(client: Client) -> Result<Value> {
         json!({"collection": collection.to_string(), "upper": upper, "lag_secs": lag_secs, "is_in_gap": is_in_gap})
     });
     let lagging = refused.take(MAX_LISTED_ROWS).chain(lagging.take(MAX_LISTED_ROWS));
-    let mut holds = client.report_holds(&[]).await?;
-    holds.truncate(MAX_LISTED_ROWS);
+    let holds = report_holders(&client, &[]).await?;
     Ok(json!({"lagging": lagging.collect::<Vec<_>>(), "holds": holds}))
 }
