@@ -187,6 +187,21 @@ def test_read_dropped_closed_source_of_savepoint(
     assert '"key": "key"' in json.dumps(lines)
 
 
+def test_read_held_time_after_drop_of_source_only_with_its_history_version(
+    client: jovial.Client, source: str, table: str
+) -> None:
+    with client.open_lease("loader") as lease:
+        lease.open_writer(source).append([("key", "value", 4, 1)], 2**64 - 1)
+    version = client.describe_collection(source).history_version
+    with client.hold(source):
+        client.drop_collections(source)
+        timestamp = int(client.read(table).timestamp)
+        snapshot = client.read(source, timestamp=timestamp, history_version=version)
+        assert [row.key for row in snapshot.rows] == [b"key"]
+        with pytest.raises(jovial.NotFoundError):
+            client.read(source, timestamp=timestamp)
+
+
 def test_keep_names_for_the_life_of_a_wide_stream(client: jovial.Client, table: str) -> None:
     names = [f"{table}-{index}" for index in range(4200)]
     client.create_collections(*names[:2100])
