@@ -163,7 +163,7 @@ impl Collection {
         if rules >= Rules::Version4 && self.get_confirmed_upper(confirmed) > confirmed.next() {
             self.unversioned_since = end;
         }
-        self.version_floor = self.version_floor.max(end.0);
+        self.raise_version_floor(rules, end);
         // Another leader may have given this version to other metadata.
         if self.metadata_changed_at > confirmed {
             self.metadata_version = self.get_next_version(self.metadata_version);

@@ -46,6 +46,19 @@ pub(super) struct LossCheck {
 }
 
 impl Collection {
+    /// Starts the history that follows a loss until `end`.
+    pub(super) fn raise_version_floor(&mut self, rules: Rules, end: Timestamp) {
+        if rules >= Rules::Version6 {
+            self.shared_loss_end = Some(self.get_shared_loss_end());
+        }
+        self.version_floor = self.version_floor.max(end.0);
+    }
+
+    /// Before version 6, an accepted loss did not record whether it was of a shared commit.
+    fn get_shared_loss_end(&self) -> Timestamp {
+        self.shared_loss_end.or(get_accepted_loss_end(self)).unwrap_or_default()
+    }
+
     fn has_shared_commit(&self, interval: &LostInterval) -> bool {
         let timestamp = self.shared_commits.get(&interval.partition).copied();
         let unrecorded = match interval.is_of_moved_table() {
@@ -354,8 +367,7 @@ impl Partition {
         for id in self.list_refused_ids(names) {
             let loss_end = self.get_loss_end(&self.collections[&id]);
             let state = self.collections.get_mut(&id).expect("a refused collection exists");
-            // Before version 6, an accepted loss did not record whether it was of a shared commit.
-            let earlier_shared_end = state.shared_loss_end.or(get_accepted_loss_end(state));
+            let earlier_shared_end = state.get_shared_loss_end();
             // From here on, only the floor shows the loss. A lost creation was repeated after its end.
             // Any other source has the floor from the recovery, and keeps its history version.
             let is_floor_missing = Timestamp(state.version_floor) <= state.created_at;
@@ -368,8 +380,7 @@ impl Partition {
             if self.rules >= Rules::Version6 {
                 let intervals = self.loss_check.iter_intervals(state);
                 let ends = intervals.filter(|it| state.has_shared_commit(it)).map(|it| it.end);
-                state.shared_loss_end =
-                    ends.chain(earlier_shared_end).max().or(Some(Timestamp::MIN));
+                state.shared_loss_end = Some(ends.fold(earlier_shared_end, Ord::max));
             }
             let intervals = self.loss_check.iter_intervals(state);
             let shared =
