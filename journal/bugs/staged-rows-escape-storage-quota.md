@@ -4,5 +4,5 @@
 - **Symptom:** Under a quota of 20 MB, a tenant measured 4 MB six seconds after a commit of 80 MB, and a second one was accepted. 0.4.0 did the same.
 - **Cause:** The measurement ignored the commits and drops in memtables, which give flushed and frozen rows their owner.
 - **Fix:** It applies them in order, as a read does. A dropped collection thus also stops counting at once.
-- **Not changed:** Rows count from their commit, so the transactions that are open when a quota is reached can exceed it.
+- **Later:** Rows counted only from their commit, so a tenant could stage any number of 2 GiB transactions and then commit them all. Staged insertions now count toward the quota, at the cost of a pass over the open stages in each measurement. `count_open_stages_toward_a_storage_quota` tests it.
 - **Test:** `measure_flushed_and_frozen_rows_of_a_stage_from_its_commit` in `jovial-storage`.

@@ -4,8 +4,6 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from cluster import build_write, poll_until, wait_until
 
 TABLE = "acme/orders"
@@ -32,9 +30,6 @@ def start_store_with_rows(cluster, byte_count):
     return sorted(set(cluster.list_partitions()) - {partition})
 
 
-@pytest.mark.known_issue(
-    "both copies of a moving table count, if a measurement meets the move", strict=False
-)
 def test_count_moving_table_once(cluster, is_control):
     byte_count, sizes = 30_000_000, []
     partitions = start_store_with_rows(cluster, byte_count)
@@ -49,9 +44,6 @@ def test_count_moving_table_once(cluster, is_control):
         assert not poll_until(lambda: max(sizes, default=0) > max_bytes, 3), max(sizes)
 
 
-@pytest.mark.known_issue(
-    "a move's pages count as reads, if the move is cancelled during its copy", strict=False
-)
 def test_bill_no_reads_for_cancelled_move(cluster, is_control):
     partitions = start_store_with_rows(cluster, 30_000_000)
     for partition in partitions[:5]:
@@ -67,10 +59,6 @@ def test_bill_no_reads_for_cancelled_move(cluster, is_control):
     assert get_usage(cluster, "read_bytes") == 0
 
 
-@pytest.mark.known_issue(
-    "a dropped table's usage since the last report is lost, unless a report precedes the drop",
-    strict=False,
-)
 def test_bill_writes_of_dropped_tables(cluster, is_control):
     cluster.start_store()
     cluster.start_session()
@@ -88,13 +76,9 @@ def test_bill_writes_of_dropped_tables(cluster, is_control):
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(use_table, tables))
     expected_bytes = len(tables) * ROW_BYTES
-    poll_until(lambda: get_usage(cluster, "written_bytes") >= expected_bytes, 15)
-    assert get_usage(cluster, "written_bytes") >= expected_bytes
+    wait_until("the written bytes", lambda: get_usage(cluster, "written_bytes") >= expected_bytes)
 
 
-@pytest.mark.known_issue(
-    "with a storage quota, `stored_bytes` is 0 until the leaders' next report", strict=False
-)
 def test_report_unmeasured_size_as_unknown(cluster, is_control):
     byte_count, sizes = 1_000_000, set()
     start_store_with_rows(cluster, byte_count)
@@ -111,9 +95,6 @@ def test_report_unmeasured_size_as_unknown(cluster, is_control):
         assert min(sizes - {None}, default=byte_count) >= byte_count
 
 
-@pytest.mark.known_issue(
-    "a restarted catalog lifts a storage quota until the leaders' next report", strict=False
-)
 def test_keep_storage_quota_across_restart(cluster, is_control):
     start_store_with_rows(cluster, 2_000_000)
     cluster.run_step("tenant", "set-quota", "acme", "--storage", "1MiB")

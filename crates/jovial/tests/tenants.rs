@@ -6,6 +6,10 @@ use std::path::{Path, PathBuf};
 
 use common::{TestCluster, run_command, wait_until};
 use jovial_cluster::Signal;
+use jovial_types::{Row, Rows};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 const SECRET: &str = "secret-of-acme";
@@ -238,8 +242,8 @@ fn count_usage_once_across_a_move_a_refusal_and_a_restart() {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", TABLE, KEPT_TABLE]);
     let value = "v".repeat(1000);
-    let row = jovial_types::Row { key: b"key", value: value.as_bytes(), diff: 1 };
-    let row_bytes = jovial_types::Rows::from_iter([row]).byte_count() as u64;
+    let row = Row { key: b"key", value: value.as_bytes(), diff: 1 };
+    let row_bytes = Rows::from_iter([row]).byte_count() as u64;
     let wait_for_traffic = |cluster: &TestCluster, written_count: u64, read_count: u64| {
         let usage = common::wait_for("the usage", || {
             let usage = cluster.run(&["tenant", "show", "acme"]).remove(0);
@@ -267,4 +271,81 @@ fn count_usage_once_across_a_move_a_refusal_and_a_restart() {
     cluster.wait_until_ready().unwrap();
     wait_for_traffic(&cluster, 2, 1);
     assert_eq!(cluster.run(&["tenant", "show", "other"])[0]["written_bytes"], 0);
+}
+
+/// One tenant's tables, each with its live keys, and the bytes that it has written.
+struct UsageModel {
+    tables: [(&'static str, Vec<String>); 2],
+    written_bytes: u64,
+}
+
+impl UsageModel {
+    const VALUE_BYTES: usize = 1000;
+
+    fn measure_rows(keys: &[String]) -> u64 {
+        let value = &[b'v'; Self::VALUE_BYTES];
+        let rows = keys.iter().map(|key| Row { key: key.as_bytes(), value, diff: 1 });
+        Rows::from_iter(rows).byte_count() as u64
+    }
+
+    fn commit_keys(&mut self, cluster: &TestCluster, table: &str, keys: &[String], diff: i64) {
+        let value = "v".repeat(Self::VALUE_BYTES);
+        let build_row = |key| json!({"table": table, "key": key, "value": value, "diff": diff});
+        let line = json!({"writes": Vec::from_iter(keys.iter().map(build_row))});
+        cluster.run_with_input(&["commit"], line.to_string()).expect_success();
+        self.written_bytes += Self::measure_rows(keys);
+    }
+}
+
+#[test]
+fn match_usage_model_under_moves_drops_and_crashes() {
+    let seed = std::env::var("JOVIAL_USAGE_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (mut cluster, mut random) = (TestCluster::start(3), ChaCha8Rng::seed_from_u64(seed));
+    let tables = [(TABLE, Vec::new()), ("acme/scratch", Vec::new())];
+    let mut model = UsageModel { tables, written_bytes: 0 };
+    cluster.run(&["config", "set", "balancer", "off"]);
+    cluster.run(&["collection", "create", TABLE, "acme/scratch", KEPT_TABLE]);
+    let mut events =
+        ["move", "move", "move", "drop", "drop", "delete", "delete", "crash", "crash all"];
+    events.shuffle(&mut random);
+    for (step, event) in events.into_iter().enumerate() {
+        // Each event follows a write that no report has yet.
+        let index = random.random_range(0..2);
+        let table = model.tables[index].0;
+        let keys = (0..random.random_range(2..100)).map(|row| format!("{step}-{row:02}"));
+        let keys = Vec::from_iter(keys);
+        model.commit_keys(&cluster, table, &keys, 1);
+        model.tables[index].1.extend(keys);
+        match event {
+            "move" => {
+                let partition = random.random_range(2..10).to_string();
+                cluster.run(&["collection", "move", table, "--to", &partition]);
+            }
+            "drop" => {
+                cluster.run(&["collection", "drop", table]);
+                cluster.run(&["collection", "create", table]);
+                model.tables[index].1.clear();
+            }
+            "delete" => {
+                let keys = model.tables[index].1.split_off(1);
+                model.commit_keys(&cluster, table, &keys, -1);
+            }
+            _ => {
+                let node = random.random_range(0..3);
+                let nodes =
+                    &mut cluster.nodes[if event == "crash" { node..node + 1 } else { 0..3 }];
+                nodes.iter_mut().for_each(|node| node.kill());
+                nodes.iter_mut().for_each(|node| node.restart().unwrap());
+                cluster.wait_until_ready().unwrap();
+            }
+        }
+    }
+    let stored_bytes: u64 = model.tables.iter().map(|it| UsageModel::measure_rows(&it.1)).sum();
+    let usage = common::wait_for(&format!("the usage of the model with seed {seed}"), || {
+        let usage = cluster.run(&["tenant", "show", "acme"]).remove(0);
+        let is_reported = usage["written_bytes"].as_u64() >= Some(model.written_bytes);
+        (is_reported && usage["stored_bytes"] == stored_bytes).then_some(usage)
+    });
+    let traffic = [&usage["written_bytes"], &usage["read_bytes"]];
+    assert_eq!(traffic, [&json!(model.written_bytes), &json!(0)], "seed={seed}");
 }

@@ -299,7 +299,8 @@ impl StatusReport {
             )
         }));
         self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
-            let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes.unwrap_or(0));
+            let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes);
+            let stored_bytes = stored_bytes.map_or("unknown".into(), |count| count.to_string());
             format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")
         }));
     }

@@ -32,6 +32,24 @@ async fn free_space_over_a_storage_quota() {
 }
 
 #[tokio::test]
+async fn count_open_stages_toward_a_storage_quota() {
+    let fixture = Fixture::start().await;
+    let (table, other) = (fixture.create_table("a/t").await, fixture.create_table("a/u").await);
+    let mut transaction = fixture.lease.begin_transaction();
+    (0..200u32).for_each(|key| transaction.write(&table, &key.to_be_bytes(), &[0; 1000], 1));
+    transaction.stage_all().await.unwrap();
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--storage", "100kB"]);
+    let is_over_quota =
+        async || fixture.client.list_tenants().await.unwrap()[0].entry.is_over_storage_quota;
+    wait_until("the stage to count", is_over_quota).await;
+    let refusal = commit_key(&fixture.lease, &[&other], "key").await.unwrap_err();
+    assert!(refusal.message.contains("storage quota"), "{refusal}");
+
+    drop(transaction);
+    wait_until("the dropped stage to stop counting", async || !is_over_quota().await).await;
+}
+
+#[tokio::test]
 async fn accept_rows_after_deletion_beside_larger_collection_of_partition() {
     let fixture = Fixture::start().await;
     let table =
@@ -58,7 +76,7 @@ async fn accept_rows_after_deletion_beside_larger_collection_of_partition() {
     let is_nearly_empty = async || {
         write_rows(neighbour, 1, 1).await;
         let tenant = fixture.client.list_tenants().await.unwrap().remove(0);
-        tenant.stored_bytes.unwrap() < 1000
+        tenant.stored_bytes.is_some_and(|byte_count| byte_count < 1000)
     };
     wait_until("the size without garbage", is_nearly_empty).await;
     wait_until("an insert", is_accepted).await;

@@ -48,6 +48,8 @@ const INDEXING_STEP_PAUSE: Duration = Duration::from_millis(4);
 const LIVE_SIZE_INTERVAL: Duration = Duration::from_millis(500);
 /// Unless they are urgent, they pause for this multiple of their duration.
 const LIVE_SIZE_PAUSE_FACTOR: u32 = 9;
+/// The same for `ScanPriority::Background`.
+const BACKGROUND_SIZE_PAUSE_FACTOR: u32 = 49;
 
 /// Disconnects when the engine is dropped.
 #[derive(Clone)]
@@ -281,7 +283,11 @@ fn run_live_size_scans(shared: &Arc<Shared>, stop: &StopSignal) {
                 tracing::warn!(group = group.id.0, %collection, %error, "cannot measure a live size");
                 pause += LIVE_SIZE_INTERVAL;
             }
-            let factor = if priority == ScanPriority::Urgent { 1 } else { LIVE_SIZE_PAUSE_FACTOR };
+            let factor = match priority {
+                ScanPriority::Urgent => 1,
+                ScanPriority::Normal => LIVE_SIZE_PAUSE_FACTOR,
+                ScanPriority::Background => BACKGROUND_SIZE_PAUSE_FACTOR,
+            };
             pause += std::mem::replace(&mut step_start, Instant::now()).elapsed() * factor;
             if planned_at.elapsed() + pause >= LIVE_SIZE_INTERVAL {
                 break;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
+use jovial_core::gateway::CollectionSize;
 use jovial_core::storage::{Checkpoint, DiskLevel, SnapshotId, StorageCommand, StorageEvent};
 use jovial_proto::read::Query;
 use jovial_types::{CollectionId, GroupId, Timestamp};
@@ -369,18 +370,22 @@ impl Engine {
         self.shared.metrics.memtable_scale.store(scale, Relaxed);
     }
 
-    /// Returns the size without garbage of each collection of `group` for which `get_priority`
-    /// returns `Some`, in order of collection. Background scans find the garbage of those
-    /// collections until the next call, and what they have not found yet counts.
+    /// Returns the size without garbage of each collection of `group`, in order of collection, and
+    /// their stored bytes together. Background scans find the garbage, and what they have not found
+    /// yet counts. Returns `None` if the group is corrupt, or its data was replaced during the call.
     pub fn track_live_sizes(
         &self,
         group: GroupId,
-        get_priority: impl Fn(CollectionId) -> Option<ScanPriority>,
-    ) -> Vec<(CollectionId, u64)> {
+        get_priority: impl Fn(CollectionId) -> ScanPriority,
+    ) -> Option<(Vec<CollectionSize>, u64)> {
+        let measured = self.shared.get_group(group);
+        let generation = measured.state.lock().generation;
         let sizes = self.measure_collections(group).into_iter();
-        let tracked =
-            Vec::from_iter(sizes.filter_map(|(id, size)| Some((id, size, get_priority(id)?))));
-        self.shared.get_group(group).state.lock().live_sizes.track_collections(&tracked)
+        let tracked = Vec::from_iter(sizes.map(|(id, size)| (id, size, get_priority(id))));
+        let stored_bytes = tracked.iter().map(|(_, size, _)| size).sum();
+        let mut state = measured.state.lock();
+        let is_valid = state.generation == generation && !state.is_corrupt;
+        is_valid.then(|| (state.live_sizes.track_collections(&tracked), stored_bytes))
     }
 
     /// Returns the stored bytes of each collection of `group`, in memory and on disk and with its

@@ -101,7 +101,7 @@ impl GroupState {
     pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &Rows) -> u64 {
         self.ingested_bytes += rows.byte_count() as u64;
         if let Owner::Collection(collection) = owner {
-            self.live_sizes.record_write(collection, rows.byte_count() as u64);
+            self.live_sizes.record_write(collection, timestamp, rows.byte_count() as u64);
         }
         self.active.write(owner, timestamp, rows.as_bytes())
     }

@@ -1,11 +1,12 @@
-//! The size of a collection without its garbage, for storage quotas.
+//! The size of a collection without its garbage, for billing and for storage quotas.
 //!
 //! When garbage is removed depends on the whole group, and only a merge tells a retraction that
-//! cancels a row from one that does not. So a background scan merges each tracked collection without
+//! cancels a row from one that does not. So a background scan merges each collection without
 //! writing it. Its *live size* is the result of the last scan, plus all rows written since that began.
 
 use std::sync::Arc;
 
+use jovial_core::gateway::CollectionSize;
 use jovial_core::storage::StageId;
 use jovial_types::{CollectionId, Timestamp};
 use rustc_hash::FxHashMap;
@@ -29,8 +30,10 @@ pub enum ScanPriority {
     /// Any amount matters, and these scans precede the others.
     Urgent,
     /// A small fraction of the collection may remain.
-    #[default]
     Normal,
+    /// It matters only for billing, which can wait.
+    #[default]
+    Background,
 }
 
 /// A complete or a partial scan. Each step sees the data and the since of its own time.
@@ -42,6 +45,8 @@ struct Scan {
     /// The consolidated rows at the since, and the updates above it.
     base_bytes: u64,
     history_bytes: u64,
+    /// The highest timestamp of that history.
+    last_timestamp: Timestamp,
     /// The key and the value at which the next step starts.
     next_row: Option<(Vec<u8>, Vec<u8>)>,
 }
@@ -51,6 +56,10 @@ struct TrackedCollection {
     priority: ScanPriority,
     /// The row bytes since it is tracked.
     written_bytes: u64,
+    /// The highest timestamp of the updates that were written or scanned.
+    last_timestamp: Timestamp,
+    /// Since the latest `track_collections`.
+    is_written: bool,
     completed: Option<Scan>,
     running: Option<Box<Scan>>,
     /// The `LiveSizeScanner::step_count` of its latest step.
@@ -65,44 +74,71 @@ impl TrackedCollection {
         Some((scan.base_bytes, scan.history_bytes + later_bytes))
     }
 
-    fn needs_step(&self, since: Timestamp) -> bool {
+    /// Returns the priority of the next step, if one is needed.
+    fn plan_step(&self, since: Timestamp) -> Option<ScanPriority> {
         let (Some(scan), Some((base_bytes, pending_bytes))) = (&self.completed, self.get_sizes())
         else {
-            return true;
+            return Some(self.priority.min(ScanPriority::Normal));
         };
-        let threshold_bytes = match self.priority {
-            ScanPriority::Urgent => 0,
-            ScanPriority::Normal => base_bytes / RESCAN_DIVISOR,
-        };
-        self.running.is_some() || (since > scan.since && pending_bytes > threshold_bytes)
+        let is_running = self.running.is_some();
+        if !is_running && (since <= scan.since || pending_bytes == 0) {
+            None
+        } else if self.priority == ScanPriority::Urgent
+            || pending_bytes > base_bytes / RESCAN_DIVISOR
+        {
+            Some(self.priority)
+        } else {
+            // One more scan makes the size of an idle collection exact.
+            (is_running || since >= self.last_timestamp).then_some(ScanPriority::Background)
+        }
     }
 }
 
-/// The tracked collections of one group.
+/// The collections of one group.
 #[derive(Default)]
-pub(crate) struct LiveSizes(FxHashMap<CollectionId, TrackedCollection>);
+pub(crate) struct LiveSizes {
+    collections: FxHashMap<CollectionId, TrackedCollection>,
+    /// Whether `collections` has every collection with rows, so that another one needs no first scan.
+    is_complete: bool,
+}
 
 impl LiveSizes {
-    pub fn record_write(&mut self, collection: CollectionId, byte_count: u64) {
-        self.0.entry(collection).and_modify(|tracked| tracked.written_bytes += byte_count);
+    pub fn record_write(
+        &mut self,
+        collection: CollectionId,
+        timestamp: Timestamp,
+        byte_count: u64,
+    ) {
+        let tracked = self.collections.entry(collection).or_insert_with(|| TrackedCollection {
+            completed: self.is_complete.then(Scan::default),
+            ..TrackedCollection::default()
+        });
+        tracked.written_bytes += byte_count;
+        (tracked.last_timestamp, tracked.is_written) =
+            (tracked.last_timestamp.max(timestamp), true);
     }
 
     pub fn remove_collection(&mut self, collection: CollectionId) {
-        self.0.remove(&collection);
+        self.collections.remove(&collection);
     }
 
-    /// Tracks exactly `collections`, which are in order and have their stored bytes. Returns the
-    /// live size of each, which is at most that.
+    /// `collections` are in order and have their stored bytes. They are all that had rows at some time
+    /// after the previous call. Returns the live size of each, which is at most that.
     pub fn track_collections(
         &mut self,
         collections: &[(CollectionId, u64, ScanPriority)],
-    ) -> Vec<(CollectionId, u64)> {
-        self.0.retain(|id, _| collections.binary_search_by_key(id, |it| it.0).is_ok());
-        let track_collection = |&(id, stored_bytes, priority): &(_, u64, _)| {
-            let tracked = self.0.entry(id).or_default();
+    ) -> Vec<CollectionSize> {
+        self.collections.retain(|id, tracked| {
+            std::mem::take(&mut tracked.is_written)
+                || collections.binary_search_by_key(id, |it| it.0).is_ok()
+        });
+        self.is_complete = true;
+        let track_collection = |&(collection, stored_bytes, priority): &(_, u64, _)| {
+            let tracked = self.collections.entry(collection).or_default();
             tracked.priority = priority;
             let live_bytes = tracked.get_sizes().map(|(base, pending)| base + pending);
-            (id, live_bytes.map_or(stored_bytes, |live_bytes| live_bytes.min(stored_bytes)))
+            let byte_count = live_bytes.map_or(stored_bytes, |it| it.min(stored_bytes));
+            CollectionSize { collection, byte_count, is_scanned: live_bytes.is_some() }
         };
         collections.iter().map(track_collection).collect()
     }
@@ -111,11 +147,9 @@ impl LiveSizes {
 impl GroupState {
     /// Counts the rows of `stage` as written to `collection`. Must precede the commit.
     pub fn record_stage_commit(&mut self, stage: StageId, collection: CollectionId) {
-        if self.live_sizes.0.contains_key(&collection) {
-            let byte_count =
-                self.list_sources(Owner::Stage(stage)).iter().map(Source::row_bytes).sum();
-            self.live_sizes.record_write(collection, byte_count);
-        }
+        let byte_count = self.list_sources(Owner::Stage(stage)).iter().map(Source::row_bytes).sum();
+        // The next scan finds the timestamps.
+        self.live_sizes.record_write(collection, Timestamp::MIN, byte_count);
     }
 
     fn list_sources(&self, owner: Owner) -> Vec<Source> {
@@ -138,9 +172,10 @@ impl LiveSizeScanner {
         let mut steps = Vec::new();
         for group in shared.list_groups() {
             let state = group.state.lock();
-            for (id, tracked) in state.live_sizes.0.iter().filter(|_| !state.is_corrupt) {
-                if tracked.needs_step(state.sinces.get(Owner::Collection(*id))) {
-                    steps.push((tracked.step_number, (tracked.priority, group.clone(), *id)));
+            for (id, tracked) in state.live_sizes.collections.iter().filter(|_| !state.is_corrupt) {
+                if let Some(priority) = tracked.plan_step(state.sinces.get(Owner::Collection(*id)))
+                {
+                    steps.push((tracked.step_number, (priority, group.clone(), *id)));
                 }
             }
         }
@@ -158,7 +193,9 @@ impl LiveSizeScanner {
         self.step_count += 1;
         let (owner, mut state) = (Owner::Collection(collection), group.state.lock());
         let (since, generation) = (state.sinces.get(owner), state.generation);
-        let Some(tracked) = state.live_sizes.0.get_mut(&collection) else { return Ok(()) };
+        let Some(tracked) = state.live_sizes.collections.get_mut(&collection) else {
+            return Ok(());
+        };
         tracked.step_number = self.step_count;
         let initial_written_bytes = tracked.written_bytes;
         let start_scan = || Scan { since, initial_written_bytes, ..Scan::default() };
@@ -170,10 +207,17 @@ impl LiveSizeScanner {
         result.inspect_err(|error| shared.report_corruption(group, generation, error))?;
         // A collection that was dropped or replaced meanwhile has another step number.
         let mut state = group.state.lock();
-        match state.live_sizes.0.get_mut(&collection).filter(|it| it.step_number == self.step_count)
+        match state
+            .live_sizes
+            .collections
+            .get_mut(&collection)
+            .filter(|it| it.step_number == self.step_count)
         {
             Some(tracked) if scan.next_row.is_some() => tracked.running = Some(Box::new(scan)),
-            Some(tracked) => tracked.completed = Some(scan),
+            Some(tracked) => {
+                tracked.last_timestamp = tracked.last_timestamp.max(scan.last_timestamp);
+                tracked.completed = Some(scan)
+            }
             None => {}
         }
         Ok(())
@@ -191,6 +235,7 @@ impl Scan {
                 base_sum += merge.sum;
             } else {
                 self.history_bytes += update.byte_count() as u64;
+                self.last_timestamp = self.last_timestamp.max(update.timestamp);
             }
             if merge.has_more_of_row {
                 continue;

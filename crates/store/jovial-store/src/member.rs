@@ -223,7 +223,7 @@ impl Member {
             while self.list_replicas().await.iter().any(can_hand_over) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
-            collect_traffic(self, Some(Vec::new())).await;
+            collect_traffic(self, true).await;
             tokio::time::sleep(REDIRECT_PERIOD).await;
         };
         if tokio::time::timeout(HANDOVER_TIMEOUT, wait).await.is_err() {

@@ -15,6 +15,7 @@ use jovial_link::{BatchPolicy, WriteClass};
 use jovial_proto::{Rejection, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
 use crate::frontier::FrontierEvent;
 use crate::member::Member;
@@ -32,11 +33,14 @@ struct Round {
     /// Those of the requests that the round has begun, by request id.
     responders: Vec<(u64, Responder)>,
     outputs: Vec<Output>,
+    barriers: Vec<oneshot::Sender<()>>,
 }
 
 pub struct OutputQueue {
     executor: Arc<Mutex<Executor>>,
     new_responders: Vec<(u64, Responder)>,
+    /// Each is answered once the storage commands of this round have run.
+    pub new_barriers: Vec<oneshot::Sender<()>>,
     /// `None` if the plane has no `output` thread.
     submitted: Option<BatchQueue<Round>>,
 }
@@ -57,14 +61,15 @@ impl OutputQueue {
         let execute_rounds = move |rounds: &mut Vec<Round>| {
             // A link's dial is a task of the data thread.
             let (_context, mut executor) = (runtime.enter(), shared.lock());
-            for Round { started_at, mut responders, mut outputs } in rounds.drain(..) {
-                executor.execute_round(started_at, &mut responders, &mut outputs);
+            for Round { started_at, mut responders, mut outputs, barriers } in rounds.drain(..) {
+                executor.execute_round(started_at, &mut responders, &mut outputs, barriers);
             }
             let now = member.clock.read_monotonic();
             executor.flush(now, member.batching.get_policy()).saturating_sub(now)
         };
         let submitted = has_thread.then(|| BatchQueue::start("output", execute_rounds));
-        Ok(Self { executor, new_responders: Vec::new(), submitted: submitted.transpose()? })
+        let (new_responders, new_barriers) = Default::default();
+        Ok(Self { executor, new_responders, new_barriers, submitted: submitted.transpose()? })
     }
 
     /// `responder` gets the output for the caller with `request_id`.
@@ -84,16 +89,17 @@ impl OutputQueue {
         policy: BatchPolicy,
         outputs: &mut Vec<Output>,
     ) -> Monotonic {
-        let responders = &mut self.new_responders;
+        let (responders, barriers) =
+            (&mut self.new_responders, std::mem::take(&mut self.new_barriers));
         match self.submitted.as_ref().filter(|it| policy.should_offload || !it.is_idle()) {
             Some(submitted) => {
                 let (responders, outputs) = (take_items(responders), take_items(outputs));
-                submitted.push(Round { started_at: now, responders, outputs });
+                submitted.push(Round { started_at: now, responders, outputs, barriers });
                 Monotonic::MAX
             }
             None => {
                 let mut executor = self.executor.lock();
-                executor.execute_round(now, responders, outputs);
+                executor.execute_round(now, responders, outputs, barriers);
                 executor.flush(now, policy)
             }
         }
@@ -116,9 +122,11 @@ impl Executor {
         now: Monotonic,
         responders: &mut Vec<(u64, Responder)>,
         outputs: &mut Vec<Output>,
+        barriers: Vec<oneshot::Sender<()>>,
     ) {
         self.responders.extend(responders.drain(..));
         outputs.drain(..).for_each(|output| self.execute_output(now, output));
+        barriers.into_iter().for_each(|sender| self.storage.push(StorageTask::Barrier(sender)));
     }
 
     fn execute_output(&mut self, now: Monotonic, output: Output) {

@@ -80,6 +80,7 @@ pub enum Event {
     ControlRequest(Responder, ControlRequest),
     Link(LinkEvent),
     Inspect(Inspection),
+    StorageBarrier(oneshot::Sender<()>),
 }
 
 #[derive(Clone, Default)]
@@ -105,6 +106,13 @@ impl PlaneMailboxes {
         self.get(P::KIND).push(Event::Inspect(Box::new(move |plane| {
             update(plane.downcast_mut().expect("the mailbox belongs to P"))
         })));
+    }
+
+    /// Waits until the storage engine has run every command that the data plane has issued.
+    pub async fn wait_for_storage_commands(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.data.push(Event::StorageBarrier(sender));
+        receiver.await.expect("a plane runs until the process exits")
     }
 
     /// Like [`Self::update`], and returns the result.
@@ -199,6 +207,7 @@ impl PlaneDriver {
                 return hints.for_each(|hint| plane.handle_input(now, hint, outputs));
             }
             Event::Inspect(inspect) => return inspect(plane),
+            Event::StorageBarrier(sender) => return self.outputs.new_barriers.push(sender),
         };
         plane.handle_input(now, input, outputs);
     }

@@ -15,6 +15,7 @@ use jovial_core::gateway::Permit;
 use jovial_core::storage::StorageCommand;
 use jovial_proto::read::Query;
 use jovial_types::{GroupId, Timestamp};
+use tokio::sync::oneshot;
 
 use crate::member::Member;
 use crate::offload::{BatchQueue, take_items};
@@ -33,6 +34,8 @@ const MAX_CACHED_READ_TIME: Duration = Duration::from_millis(1);
 pub enum StorageTask {
     Command(GroupId, StorageCommand),
     Read(Box<ReadTask>),
+    /// Is answered after all earlier tasks.
+    Barrier(oneshot::Sender<()>),
 }
 
 pub struct ReadTask {
@@ -67,7 +70,7 @@ impl StorageTask {
     fn get_command(&self) -> Option<(GroupId, &StorageCommand)> {
         match self {
             Self::Command(group, command) => Some((*group, command)),
-            Self::Read(_) => None,
+            Self::Read(_) | Self::Barrier(_) => None,
         }
     }
 
@@ -84,6 +87,7 @@ impl StorageTask {
             }
             Self::Command(group, command) => member.engine.execute(group, command),
             Self::Read(read) => return read.start(member, cached_read_time),
+            Self::Barrier(sender) => _ = sender.send(()),
         }
         None
     }
@@ -92,9 +96,14 @@ impl StorageTask {
 impl ReadTask {
     fn start(self, member: &Member, cached_read_time: &mut Duration) -> Option<Arc<ClientHandle>> {
         let is_scan = self.query.is_scan();
-        let read = member.reads.pin_read(&member.engine, (self.group, self.timestamp), self.query);
         let is_move =
             matches!(self.reader, Reader::Plane { caller: Caller { gateway: None, .. }, .. });
+        let read = member.reads.pin_read(
+            &member.engine,
+            (self.group, self.timestamp),
+            self.query,
+            is_move,
+        );
         let mut find_cached_page = || {
             let started_at = (*cached_read_time < MAX_CACHED_READ_TIME).then(Instant::now)?;
             let page = read.find_cached_page();

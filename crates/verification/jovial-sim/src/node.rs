@@ -11,10 +11,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_core::control::{ControlOutput, ControlPlane, REPORT_INTERVAL, force_quorum};
+use jovial_core::control::{
+    ControlOutput, ControlPlane, PartitionSizes, REPORT_INTERVAL, force_quorum,
+};
 use jovial_core::data::{DataMessage, DataPlane};
 use jovial_core::frontier::Publisher;
-use jovial_core::gateway::AdmissionLimits;
+use jovial_core::gateway::{AdmissionLimits, CollectionSize};
 use jovial_core::replica::{
     EntryKind, GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost,
     RestoredState, Trust,
@@ -517,18 +519,21 @@ impl Node {
     /// Stands for `load.rs` of `jovial-store`.
     fn measure_tenants(&mut self) {
         let process = self.process.as_mut().expect("the node is running");
-        let led = process
-            .get_data_plane()
-            .list_partition_stats()
-            .into_iter()
-            .filter(|stats| stats.is_leader);
-        let tenant_bytes = led.map(|stats| {
-            let mut sizes = process.engine.measure_collections(stats.partition);
-            sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
-            (stats.partition, process.requests.filter.sum_quota_bytes(&sizes))
-        });
-        let tenant_bytes = tenant_bytes.collect();
-        process.get_data_plane().set_tenant_bytes(tenant_bytes);
+        let partitions = process.get_data_plane().list_partition_stats();
+        let led =
+            Vec::from_iter(partitions.iter().filter(|it| it.is_leader).map(|it| it.partition));
+        let filter = &process.requests.filter;
+        let sizes = Vec::from_iter(led.iter().map(|&partition| {
+            let convert = |(collection, byte_count)| CollectionSize {
+                collection,
+                byte_count,
+                is_scanned: true,
+            };
+            let sizes = process.engine.measure_collections(partition).into_iter().map(convert);
+            let tenants = filter.sum_sizes(partition, &Vec::from_iter(sizes));
+            PartitionSizes { partition, catalog_version: filter.get_catalog_version(), tenants }
+        }));
+        process.get_data_plane().set_partition_sizes(sizes, &led);
     }
 
     fn poll_plane(&mut self, environment: &mut Environment, kind: PlaneKind, now: Now) -> Duration {

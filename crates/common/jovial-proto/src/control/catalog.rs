@@ -399,8 +399,8 @@ pub struct Quota {
 pub struct TenantDescription {
     pub entry: TenantEntry,
     pub collection_count: u64,
-    /// The size of one replica of the tenant's data, as last reported. It includes garbage, unless the
-    /// tenant has a storage quota. `None` until every partition has reported to the catalog's leader.
+    /// The size of one replica of the tenant's data without garbage, as of the last 5 s. `None` while
+    /// that is unknown.
     pub stored_bytes: Option<u64>,
     /// Since the tenant's creation.
     pub traffic: Traffic,

@@ -7,10 +7,11 @@ use jovial_proto::control::{
     ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, TimelineJump, Topology,
 };
 use jovial_proto::load::Load;
-use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
+use jovial_types::{ClusterVersion, GroupId, NodeId, TenantId, Timestamp};
 
 use super::CatalogView;
 use super::cut_links::CutLinks;
+use super::sizes::SizeTracker;
 use crate::Monotonic;
 use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage, ReplicaLoad};
 
@@ -45,8 +46,7 @@ pub(super) struct GroupObservation {
     /// Those reports, each with the time of its arrival.
     load_reports: BTreeMap<NodeId, (Monotonic, ReplicaLoad)>,
     pub stored_bytes: u64,
-    pub tenant_bytes: Vec<(TenantId, u64)>,
-    /// Like `tenant_bytes`, for all tenants and with their garbage.
+    /// The latest `NodeReport::tenant_sizes`, in cluster version 6.
     tenant_sizes: Option<Vec<(TenantId, u64)>>,
 }
 
@@ -62,6 +62,8 @@ pub(super) struct ClusterHealth {
     latest_timeline_jump: Option<TimelineJump>,
     /// The highest `NodeReport::published`.
     pub published: Timestamp,
+    pub sizes: SizeTracker,
+    cluster_version: ClusterVersion,
 }
 
 impl GroupObservation {
@@ -79,15 +81,6 @@ fn clamp_rates(report: &mut ReplicaLoad) {
     }
 }
 
-fn sum_by_tenant<'a>(sizes: impl Iterator<Item = &'a (TenantId, u64)>) -> BTreeMap<TenantId, u64> {
-    let mut totals = BTreeMap::<TenantId, u64>::new();
-    for &(tenant, byte_count) in sizes {
-        let total = totals.entry(tenant).or_default();
-        *total = total.saturating_add(byte_count);
-    }
-    totals
-}
-
 impl ClusterHealth {
     pub fn new(rebuild_delay: Duration) -> Self {
         let (nodes, groups) = Default::default();
@@ -100,13 +93,17 @@ impl ClusterHealth {
             timeline_replicas: Vec::new(),
             latest_timeline_jump: None,
             published: Timestamp::MIN,
+            sizes: SizeTracker::default(),
+            cluster_version: ClusterVersion::LATEST,
         }
     }
 
-    /// Starts to time the silence of new nodes, forgets removed ones, and adopts the rebuild delay.
+    /// Starts to time the silence of new nodes, forgets removed ones, and adopts the rebuild delay
+    /// and the cluster version.
     pub fn update_nodes(&mut self, now: Monotonic, topology: &Topology) {
         self.rebuild_delay =
             topology.settings.get_rebuild_delay().unwrap_or(self.default_rebuild_delay);
+        self.cluster_version = topology.get_cluster_version();
         self.nodes.retain(|&node, _| topology.get_node(node).is_some());
         for node in &topology.nodes {
             self.nodes
@@ -137,16 +134,22 @@ impl ClusterHealth {
                 group.load_reports.insert(node, (now, load));
             }
         }
+        let mut tenant_sizes = BTreeMap::from_iter(report.tenant_sizes);
+        let is_version_6 = self.cluster_version < ClusterVersion::V7;
         for partition in report.partitions {
-            if let Some(group) = self.record_group(now, node, partition.replicas) {
-                group.load_reports.retain(|_, (heard_at, _)| now < *heard_at + REPORT_TIMEOUT);
-                group.load = group.iter_reports().map(|report| report.total).sum();
-                group.tenant_bytes = partition.tenant_bytes;
+            let id = partition.replicas.group;
+            let Some(group) = self.record_group(now, node, partition.replicas) else { continue };
+            group.load_reports.retain(|_, (heard_at, _)| now < *heard_at + REPORT_TIMEOUT);
+            group.load = group.iter_reports().map(|report| report.total).sum();
+            group.tenant_sizes = tenant_sizes.remove(&id).or(group.tenant_sizes.take());
+            if let Some(all_bytes) = self.groups[&id].tenant_sizes.as_ref().filter(|_| is_version_6)
+            {
+                self.sizes.record_version_6_sizes(now, id, &partition.tenant_bytes, all_bytes);
             }
         }
-        for (group, sizes) in report.tenant_sizes {
-            if let Some(group) = self.groups.get_mut(&group).filter(|group| group.leader == node) {
-                group.tenant_sizes = Some(sizes);
+        for sizes in report.partition_sizes {
+            if self.groups.get(&sizes.partition).is_some_and(|group| group.leader == node) {
+                self.sizes.record_measurement(now, sizes);
             }
         }
         for &(group, stored_bytes) in &usage.stored_bytes {
@@ -239,18 +242,6 @@ impl ClusterHealth {
             topology.get_group(group).is_some_and(|it| it.preferred_leader != leader)
         };
         leaders.filter(is_unexpected).collect()
-    }
-
-    pub fn sum_tenant_bytes(&self) -> BTreeMap<TenantId, u64> {
-        sum_by_tenant(self.groups.values().flat_map(|group| &group.tenant_bytes))
-    }
-
-    /// Returns `None` until every partition with a collection has reported its tenants' sizes.
-    pub fn sum_tenant_sizes(&self, view: &CatalogView) -> Option<BTreeMap<TenantId, u64>> {
-        let partitions = view.topology().partitions().iter().map(|placement| placement.group);
-        let used = partitions.filter(|partition| view.count_partition(*partition) > 0);
-        let sizes = used.map(|partition| self.groups.get(&partition)?.tenant_sizes.as_ref());
-        Some(sum_by_tenant(sizes.collect::<Option<Vec<_>>>()?.into_iter().flatten()))
     }
 
     pub fn create_status(&self, now: Monotonic, view: &CatalogView) -> ClusterStatus {

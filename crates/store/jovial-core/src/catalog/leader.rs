@@ -10,7 +10,7 @@ use jovial_proto::control::{
     split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
-use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
+use jovial_types::{ClusterVersion, CollectionId, Error, GroupId, NodeId, Result};
 
 use super::balancer::Balancer;
 use super::health::ClusterHealth;
@@ -22,6 +22,7 @@ use super::usage::TrafficReports;
 use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
+    WriteReport,
 };
 use crate::gateway::{CollectionMemory, MemoryGrowth};
 use crate::{Caller, Monotonic, Now};
@@ -50,6 +51,8 @@ struct Follower {
     acknowledged_version: u64,
     sent_version: u64,
     resend_at: Monotonic,
+    /// Those of its latest `write_reports`.
+    billed_partitions: Vec<GroupId>,
 }
 
 #[derive(Debug)]
@@ -87,6 +90,7 @@ pub(crate) struct CatalogLeader {
     erasures: ErasurePlanner,
     /// Those that the next maintenance logs.
     traffic_reports: TrafficReports,
+    write_reports: BTreeMap<GroupId, WriteReport>,
     maintain_at: Monotonic,
     /// The savepoints have aged through this time.
     aged_at: Monotonic,
@@ -111,6 +115,7 @@ impl CatalogLeader {
             balancer: Balancer::new(now.monotonic),
             erasures: ErasurePlanner::default(),
             traffic_reports: TrafficReports::new(),
+            write_reports: BTreeMap::new(),
             maintain_at: now.monotonic,
             aged_at: now.monotonic,
         }
@@ -301,6 +306,13 @@ impl CatalogLeader {
         {
             self.traffic_reports.insert((from, usage.id), usage.traffic.clone());
         }
+        if let Some(follower) = self.followers.get_mut(&from) {
+            follower.billed_partitions =
+                report.write_reports.iter().map(|it| it.partition).collect();
+        }
+        for writes in report.write_reports.iter().filter(|it| !state.has_writes(it)) {
+            self.write_reports.insert(writes.partition, writes.clone());
+        }
         self.health.record_node(now.monotonic, from, report, usage);
         if let Some(authority) = authority {
             self.health.record_authority(now.monotonic, from, *authority);
@@ -360,6 +372,7 @@ impl CatalogLeader {
         {
             self.snapshot = None;
             self.health.update_nodes(now, state.view.topology());
+            self.health.sizes.follow_catalog(state);
             self.followers.retain(|_, follower| now < follower.heard_at + FOLLOWER_TIMEOUT);
             for node in self.followers.keys().copied().collect::<Vec<_>>() {
                 self.send_update(context, state, node);
@@ -428,12 +441,20 @@ impl CatalogLeader {
             follower.resend_at += RESEND_TIMEOUT.1 * entry_count as u32;
             follower.sent_version = state.view.version();
         }
+        let get_billed_at = |it: &GroupId| Some((*it, *state.billed_times.get(it)?));
+        let billed_times = follower.billed_partitions.iter().filter_map(get_billed_at).collect();
         let leader_hints = self.leader_hints.clone();
         let (secret, usage_report_id) =
             (state.secret, state.traffic.report_ids.get(&node).copied());
         context.send(
             node,
-            ControlMessage::CatalogUpdate { deltas, secret, leader_hints, usage_report_id },
+            ControlMessage::CatalogUpdate {
+                deltas,
+                secret,
+                leader_hints,
+                usage_report_id,
+                billed_times,
+            },
         );
     }
 
@@ -445,9 +466,10 @@ impl CatalogLeader {
             self.propose(context, None, Action::ConfirmRecovery);
         }
         self.leader_hints = self.health.list_leader_hints(state.view.topology());
+        self.health.sizes.save_sums(now, &state.view);
         let mut maintenance = Maintenance {
             topology: self.balancer.plan_topology(now, &state.view, &self.health),
-            storage_quota_flags: self.list_storage_quota_flags(now, state),
+            storage_quota_flags: self.health.sizes.list_quota_flags(now, &state.view),
             ..Maintenance::default()
         };
         if !self.reports.is_recovering(&state.view) {
@@ -466,6 +488,14 @@ impl CatalogLeader {
             let reports = std::mem::take(&mut self.traffic_reports);
             self.propose(context, None, Action::AddTraffic(reports));
         }
+        // A catalog that is recovering may lack a tenant.
+        if !self.write_reports.is_empty()
+            && !self.reports.is_recovering(&state.view)
+            && *context.cluster_version >= ClusterVersion::V7
+        {
+            let reports = std::mem::take(&mut self.write_reports).into_values().collect();
+            self.propose(context, None, Action::AddWrites(reports));
+        }
         if !self.reports.is_recovering(&state.view)
             && let Some(action) = self.erasures.plan_action(now, state, &self.health)
         {
@@ -483,35 +513,6 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         let elapsed = now - std::mem::replace(&mut self.aged_at, now);
         self.propose(context, None, Action::AgeSavepoints(elapsed.min(MAX_AGING_STEP)));
-    }
-
-    /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the
-    /// word of every partition.
-    fn list_storage_quota_flags(
-        &self,
-        now: Monotonic,
-        state: &CatalogState,
-    ) -> Vec<(TenantId, bool)> {
-        let mut limited = state
-            .view
-            .iter_tenants()
-            .filter_map(|it| Some((it, it.quota.storage_bytes?)))
-            .peekable();
-        if limited.peek().is_none() {
-            return Vec::new();
-        }
-        let partitions = state.view.topology().partitions();
-        let is_complete = partitions
-            .iter()
-            .all(|it| it.is_new || self.health.get_current(now, it.group).is_some());
-        let stored_bytes = self.health.sum_tenant_bytes();
-        let flags = limited.filter_map(|(tenant, limit)| {
-            let is_over =
-                stored_bytes.get(&tenant.id).is_some_and(|&byte_count| byte_count > limit);
-            (is_over != tenant.is_over_storage_quota && (is_over || is_complete))
-                .then_some((tenant.id, is_over))
-        });
-        flags.collect()
     }
 }
 
@@ -628,7 +629,7 @@ fn answer_query(
         }
         CatalogRequest::ListTenants { after } => {
             let entries = view.iter_tenants_after(after).take(MAX_LISTED_ENTRIES);
-            ControlResponse::Tenants(state.describe_tenants(health, entries))
+            ControlResponse::Tenants(state.describe_tenants(now, health, entries))
         }
         CatalogRequest::DescribeTenant(name) => {
             ControlResponse::Tenant(Box::new(state.describe_tenant(now, health, name)))

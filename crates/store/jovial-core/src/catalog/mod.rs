@@ -22,6 +22,7 @@ mod reports;
 mod restores;
 mod savepoint_table;
 mod savepoints;
+mod sizes;
 mod state;
 mod tenants;
 #[cfg(test)]

@@ -25,7 +25,8 @@ use super::usage::{TrafficReports, TrafficTotals};
 use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
-    CATALOG_FORMAT, EventLog, RECOVERY_SKIP, Stored, StoredVersion, is_forced_term, skip_counter,
+    CATALOG_FORMAT, EventLog, RECOVERY_SKIP, Stored, StoredVersion, WriteReport, is_forced_term,
+    skip_counter,
 };
 
 /// The number of mutations whose retries are recognized.
@@ -96,6 +97,8 @@ pub(super) enum Action {
     /// Like `Recover`, or `RecoverWithTopology`, after the leader's machine has seen this id, which the
     /// catalog lacks. From stored version 6.
     RecoverAboveCollection(CollectionId, Option<Topology>),
+    /// From stored version 6.
+    AddWrites(Vec<WriteReport>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -164,6 +167,9 @@ pub(crate) struct CatalogState {
     /// The latest that were erased from stored version 6 on, oldest first.
     #[serde(deserialize_with = "deserialize_if_present")]
     pub(super) erased_tenants: VecDeque<ErasedTenant>,
+    /// The latest seal of each partition's write meter that is in `traffic`.
+    #[serde(deserialize_with = "deserialize_if_present")]
+    pub(super) billed_times: BTreeMap<GroupId, Timestamp>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -172,13 +178,6 @@ pub(crate) struct CatalogState {
     pub(super) history: VecDeque<Arc<CatalogDelta>>,
     #[serde(skip)]
     pub(super) history_entry_count: usize,
-}
-
-/// Early checkpoints of stored version 6 end before this field.
-fn deserialize_if_present<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<VecDeque<ErasedTenant>, D::Error> {
-    Ok(VecDeque::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Stored for Command {
@@ -191,6 +190,13 @@ impl Stored for CatalogState {
     type V1 = v1::State;
     const FORMAT: &FormatHistory = &CATALOG_FORMAT;
     const ROOTS: [&str; 2] = ["StateV1", "State"];
+}
+
+/// Early checkpoints of stored version 6 end before this field.
+fn deserialize_if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl CatalogState {
@@ -249,6 +255,7 @@ impl CatalogState {
                 self.commit_change(timestamp, None, change);
             }
             Action::AddTraffic(reports) => self.traffic.add_reports(&self.view, reports),
+            Action::AddWrites(reports) => self.add_writes(reports),
             Action::BeginErasure(deleted_at) => {
                 self.commit_change(timestamp, None, self.plan_erasure(deleted_at))
             }

@@ -111,7 +111,7 @@ impl CatalogState {
         let mut erasing_nodes = list_pending_nodes(now, view, health).0;
         erasing_nodes.retain(|_| entry.is_some_and(|it| it.state == TenantState::Erasing));
         TenantDetails {
-            description: self.describe_tenants(health, entry.into_iter()).pop(),
+            description: self.describe_tenants(now, health, entry.into_iter()).pop(),
             dropped_collections: dropped.map(|entry| entry.id).collect(),
             erasing_nodes,
             unerased_nodes: self.unerased_nodes.clone(),
@@ -121,18 +121,15 @@ impl CatalogState {
 
     pub(super) fn describe_tenants<'a>(
         &self,
+        now: Monotonic,
         health: &ClusterHealth,
         entries: impl Iterator<Item = &'a TenantEntry>,
     ) -> Vec<TenantDescription> {
-        let (live_sizes, sizes) = (health.sum_tenant_bytes(), health.sum_tenant_sizes(&self.view));
-        let describe = |entry: &TenantEntry| {
-            let sizes = entry.quota.storage_bytes.map_or(sizes.as_ref(), |_| Some(&live_sizes));
-            TenantDescription {
-                entry: entry.clone(),
-                collection_count: self.view.count_tenant_names(entry.id) as u64,
-                stored_bytes: sizes.map(|sizes| sizes.get(&entry.id).copied().unwrap_or(0)),
-                traffic: self.traffic.tenants.get(&entry.id).copied().unwrap_or_default(),
-            }
+        let describe = |entry: &TenantEntry| TenantDescription {
+            entry: entry.clone(),
+            collection_count: self.view.count_tenant_names(entry.id) as u64,
+            stored_bytes: health.sizes.get_live_bytes(now, &self.view, entry.id),
+            traffic: self.traffic.tenants.get(&entry.id).copied().unwrap_or_default(),
         };
         entries.map(describe).collect()
     }

@@ -6,8 +6,8 @@ use jovial_proto::control::Traffic;
 use jovial_types::{NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use super::CatalogView;
-use crate::control::UsageReportId;
+use super::{CatalogState, CatalogView};
+use crate::control::{UsageReportId, WriteReport};
 
 /// The part of a [`crate::control::UsageReport`] that is logged.
 pub(super) type TrafficReports = BTreeMap<(NodeId, UsageReportId), Vec<(TenantId, Traffic)>>;
@@ -39,6 +39,26 @@ impl TrafficTotals {
     }
 }
 
+impl CatalogState {
+    pub(super) fn has_writes(&self, report: &WriteReport) -> bool {
+        self.billed_times.get(&report.partition) >= Some(&report.sealed_at)
+    }
+
+    pub(super) fn add_writes(&mut self, reports: Vec<WriteReport>) {
+        for report in reports {
+            if self.has_writes(&report) {
+                continue;
+            }
+            self.billed_times.insert(report.partition, report.sealed_at);
+            for (name, byte_count) in report.tenants.iter() {
+                if let Some(tenant) = self.view.find_tenant(name) {
+                    self.traffic.tenants.entry(tenant.id).or_default().written_bytes += byte_count;
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn add_each_report_once() {
     let mut catalog = super::tests::TestCatalog::with_zones(&[""]);
@@ -51,5 +71,22 @@ fn add_each_report_once() {
         let key = (NodeId(1), UsageReportId { process, sequence });
         totals.add_reports(&catalog.state.view, [(key, traffic)].into());
         assert_eq!(totals.tenants[&tenant].written_bytes, expected_bytes);
+    }
+}
+
+#[test]
+fn add_each_seal_once() {
+    use jovial_types::{GroupId, Timestamp};
+
+    let mut catalog = super::tests::TestCatalog::with_zones(&[""]);
+    let tenant = catalog.create(&["t/table"]).unwrap()[0].tenant;
+    for (partition, sealed_at, expected_bytes) in
+        [(2, 5, 1), (2, 5, 1), (2, 9, 2), (2, 5, 2), (3, 5, 3)]
+    {
+        let (partition, sealed_at) = (GroupId(partition), Timestamp(sealed_at));
+        let report =
+            WriteReport { partition, sealed_at, tenants: BTreeMap::from([("t".into(), 1)]).into() };
+        catalog.apply(super::state::Action::AddWrites(vec![report])).unwrap();
+        assert_eq!(catalog.state.traffic.tenants[&tenant].written_bytes, expected_bytes);
     }
 }

@@ -86,6 +86,8 @@ pub struct CatalogView {
     tenant_sizes: BTreeMap<TenantId, TenantSize>,
     /// Of all `collections`.
     name_bytes: usize,
+    /// The number of entries of each tenant in each `partition` that has any.
+    tenant_partitions: BTreeMap<(TenantId, GroupId), u32>,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
     moving_collections: BTreeSet<CollectionId>,
@@ -232,6 +234,12 @@ impl CatalogView {
     /// Like [`Self::get_size`] for the entries of `tenant`.
     pub(crate) fn get_tenant_size(&self, tenant: TenantId) -> (usize, usize) {
         self.tenant_sizes.get(&tenant).map_or((0, 0), |size| (size.entry_count, size.name_bytes))
+    }
+
+    /// Iterates over the partitions that serve a collection of `tenant`, even a dropped one.
+    pub(super) fn iter_tenant_partitions(&self, tenant: TenantId) -> impl Iterator<Item = GroupId> {
+        let range = (tenant, GroupId(0))..=(tenant, GroupId(u32::MAX));
+        self.tenant_partitions.range(range).map(|((_, partition), _)| *partition)
     }
 
     /// Returns the highest id that has an entry, or 0.
@@ -413,6 +421,7 @@ impl CatalogView {
         size.name_bytes += entry.name.len();
         self.name_bytes += entry.name.len();
         size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
+        *self.tenant_partitions.entry((entry.tenant, entry.partition)).or_default() += 1;
         self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
         self.kept_copies.extend(entry.former_owner.map(|_| entry.id));
         self.renaming.extend(entry.get_pending_name().map(|name| (name.clone(), entry.id)));
@@ -447,6 +456,12 @@ impl CatalogView {
         size.name_count -= usize::from(!entry.is_dropped && !entry.is_hidden);
         if size.entry_count == 0 {
             self.tenant_sizes.remove(&entry.tenant);
+        }
+        let key = (entry.tenant, entry.partition);
+        let entry_count = self.tenant_partitions.get_mut(&key).expect("the entry was counted");
+        *entry_count -= 1;
+        if *entry_count == 0 {
+            self.tenant_partitions.remove(&key);
         }
         for partition in iter_partitions(&entry) {
             let collections = self.partition_collections.entry(partition).or_default();

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::upstream::Upstream;
-use super::usage::{TenantSizes, UsageReporter};
+use super::usage::{PartitionSizes, UsageReporter};
 use super::{
     AuthorityReport, CollectionReport, ControlMessage, ControlOutput, NodeReport, NodeUsage,
 };
@@ -183,18 +183,21 @@ impl ControlLink {
         self.usage = usage;
     }
 
-    /// Adds to the tenants' traffic. With `sizes`, it is time to report both.
-    pub fn add_tenant_usage(
-        &mut self,
-        traffic: Vec<(TenantId, Traffic)>,
-        sizes: Option<TenantSizes>,
-    ) {
-        if self.tenant_usage.add_traffic(&self.catalog, traffic, sizes.is_some()) {
+    /// Adds to the tenants' traffic, and reports it if that `is_due`.
+    pub fn add_tenant_traffic(&mut self, traffic: Vec<(TenantId, Traffic)>, is_due: bool) {
+        if self.tenant_usage.add_traffic(&self.catalog, traffic, is_due) {
             self.catalog_upstream.request_soon();
         }
-        if let Some(sizes) = sizes {
-            self.tenant_usage.sizes = sizes;
-        }
+    }
+
+    /// Returns the latest seal of the write meter of `partition` that the catalog is known to have.
+    pub fn get_billed_at(&self, partition: GroupId) -> Timestamp {
+        self.tenant_usage.billed_times.get(&partition).copied().unwrap_or(Timestamp::MIN)
+    }
+
+    /// Adds the sizes of the partitions that this node leads to the next report.
+    pub fn report_sizes(&mut self, sizes: Vec<PartitionSizes>) {
+        self.tenant_usage.sizes = sizes;
     }
 
     pub fn handle_control_message(
@@ -219,7 +222,14 @@ impl ControlLink {
                     self.authority_upstream.request_soon();
                 }
             }
-            ControlMessage::CatalogUpdate { deltas, secret, leader_hints, usage_report_id } => {
+            ControlMessage::CatalogUpdate {
+                deltas,
+                secret,
+                leader_hints,
+                usage_report_id,
+                billed_times,
+            } => {
+                self.tenant_usage.billed_times.extend(billed_times);
                 usage_report_id.inspect(|id| self.tenant_usage.acknowledge_reports(*id));
                 self.catalog_upstream.record_answer(from);
                 if !std::mem::replace(&mut self.has_secret, true) {
@@ -289,12 +299,18 @@ impl ControlLink {
         if targets.is_empty() {
             return;
         }
+        let mut partition_sizes = std::mem::take(&mut self.tenant_usage.sizes);
+        let is_version_6 = self.cluster_version() < ClusterVersion::V7;
+        let tenant_sizes = partition_sizes.extract_if(.., |_| is_version_6);
+        let tenant_sizes =
+            tenant_sizes.map(|it| (it.partition, it.iter_bytes().collect())).collect();
         let message = ControlMessage::FollowCatalog {
             topology_version: self.topology.version,
             catalog_version: self.catalog.version(),
             report: Box::new(NodeReport {
                 usage_reports: self.tenant_usage.pending.clone(),
-                tenant_sizes: std::mem::take(&mut self.tenant_usage.sizes),
+                tenant_sizes,
+                partition_sizes,
                 ..self.report.clone()
             }),
             usage: Box::new(self.usage.clone()),

@@ -10,7 +10,7 @@ use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{TenantSizes, UsageReport, UsageReportId};
+use super::{PartitionSizes, TenantSizes, UsageReport, UsageReportId, WriteReport};
 use crate::authority::ReleaseUpdate;
 use crate::catalog::CatalogDelta;
 use crate::gateway::ControlForward;
@@ -47,6 +47,8 @@ pub enum ControlMessage {
         leader_hints: Vec<(GroupId, NodeId)>,
         /// The latest of the node's `usage_reports` that the catalog has applied.
         usage_report_id: Option<UsageReportId>,
+        /// The latest applied seal of each partition in the node's `write_reports`.
+        billed_times: Vec<(GroupId, Timestamp)>,
     },
     /// The partitions that had never been given a collection, at a time after the request.
     UnusedPartitions {
@@ -108,9 +110,13 @@ pub struct NodeReport {
     pub erased_version: u64,
     /// While a tenant is dropped, a timestamp at or above the deletions that the node has reported.
     pub published: Timestamp,
-    /// The link adds these two as it sends the report.
+    /// The link adds these three as it sends the report.
     pub usage_reports: Vec<Arc<UsageReport>>,
+    /// Cluster version 6 has these in the place of `partition_sizes`.
     pub tenant_sizes: TenantSizes,
+    pub partition_sizes: Vec<PartitionSizes>,
+    /// The seals of its leaders that the catalog may lack.
+    pub write_reports: Vec<WriteReport>,
 }
 
 /// Rates per second of the reads that one replica has served and, on the leader, of the writes.
@@ -126,7 +132,7 @@ pub struct ReplicaLoad {
 pub struct PartitionReport {
     pub replicas: GroupReport,
     pub collections: CollectionReport,
-    /// The bytes that each tenant with a storage quota has in this partition.
+    /// In cluster version 6, the bytes that each tenant with a storage quota has in this partition.
     pub tenant_bytes: Vec<(TenantId, u64)>,
 }
 

@@ -35,7 +35,9 @@ pub(crate) use stored::{
     apply_recorded, check_stored_schema, parse_golden_file, parse_golden_steps, record_golden_step,
     replay_golden_steps,
 };
-pub use usage::{TenantSizes, UsageReport, UsageReportId};
+pub use usage::{
+    MeasuredSize, PartitionSizes, TenantSizes, UsageReport, UsageReportId, WriteReport,
+};
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.
 pub(crate) const RECOVERY_SKIP: u64 = 10_000_000;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::DataPlane;
 use super::leader::IDLE_TICK_INTERVAL;
 use crate::catalog::{CatalogView, MIN_HOT_COST};
-use crate::control::{ReplicaLoad, TenantSizes};
+use crate::control::ReplicaLoad;
 use crate::partition::{Command, Partition, Transaction};
 use crate::storage::StorageCommand;
 use crate::{Monotonic, Now};
@@ -32,7 +32,7 @@ pub struct LoadMeter {
     counts: FxHashMap<CollectionId, Load>,
     rates: Vec<(CollectionId, Load)>,
     report: ReplicaLoad,
-    /// Unlike `counts`, it is exact, and omits refused writes and moves.
+    /// The writes of cluster version 6. Unlike `counts`, it omits refused writes and moves.
     traffic: FxHashMap<CollectionId, Traffic>,
 }
 
@@ -52,15 +52,14 @@ impl LoadMeter {
         }
     }
 
-    /// Counts the rows of a client in `command`, which is an effect of the latest entry of `state`.
+    /// Counts the rows of a client in `command`, which is an effect of the latest entry of `state`,
+    /// unless the partition's write meter has.
     pub fn record_written_rows(&mut self, state: &Partition, command: &StorageCommand) {
-        let (collection, rows) = match command {
-            StorageCommand::Write { collection, rows, .. } => (Some(*collection), rows),
-            StorageCommand::Stage { stage, rows, .. } => (state.get_stage_collection(*stage), rows),
-            _ => return,
-        };
-        if let Some(collection) = collection.filter(|it| !state.imports().contains_key(it)) {
-            self.traffic.entry(collection).or_default().written_bytes += rows.byte_count() as u64;
+        if !state.is_entry_metered()
+            && let Some((collection, byte_count)) = state.measure_rows(command)
+            && !state.imports().contains_key(&collection)
+        {
+            self.traffic.entry(collection).or_default().written_bytes += byte_count;
         }
     }
 
@@ -156,7 +155,7 @@ fn select_busiest<K: Copy + Ord>(mut loads: Vec<(K, Load)>, count: usize) -> Vec
 }
 
 impl DataPlane {
-    /// Adds the sizes of the pages that the driver has read since the previous call.
+    /// Adds the sizes of the pages that the driver has read since the previous call to the load.
     pub fn record_read_bytes(
         &mut self,
         read_bytes: impl IntoIterator<Item = ((GroupId, CollectionId), u64)>,
@@ -164,11 +163,6 @@ impl DataPlane {
         for ((partition, collection), byte_count) in read_bytes {
             if let Some(replica) = self.partitions.get_mut(&partition) {
                 replica.load.get_counts(collection).read_bytes += byte_count as f32;
-                // The pages of a move cannot be told from those of clients.
-                if replica.state.collections().get(&collection).is_none_or(|it| it.export.is_none())
-                {
-                    replica.load.traffic.entry(collection).or_default().read_bytes += byte_count;
-                }
             }
         }
     }
@@ -182,13 +176,9 @@ impl DataPlane {
         self.partitions.values_mut().map(|replica| take(&mut replica.load.traffic)).collect()
     }
 
-    /// See [`crate::control::ControlLink::add_tenant_usage`].
-    pub fn add_tenant_usage(
-        &mut self,
-        traffic: Vec<(TenantId, Traffic)>,
-        sizes: Option<TenantSizes>,
-    ) {
-        self.link.add_tenant_usage(traffic, sizes);
+    /// See [`crate::control::ControlLink::add_tenant_traffic`].
+    pub fn add_tenant_traffic(&mut self, traffic: Vec<(TenantId, Traffic)>, is_due: bool) {
+        self.link.add_tenant_traffic(traffic, is_due);
     }
 
     /// Lists the loads of the local replicas, and the lags in the partitions that this node leads.

@@ -12,6 +12,7 @@
 
 mod apply_jobs;
 mod applying;
+mod billing;
 mod credits;
 mod erasure;
 mod floor_queue;
@@ -38,7 +39,7 @@ use std::time::Duration;
 use jovial_proto::Rejection;
 use jovial_proto::control::Topology;
 use jovial_proto::data::{DataRequest, DataResponse};
-use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
+use jovial_types::{ClusterVersion, GroupId, NodeId, TenantId, Timestamp};
 
 use self::apply_jobs::ApplyJob;
 pub use self::apply_jobs::{Job, JobRunner};
@@ -55,7 +56,8 @@ use self::splitting::SplitRequests;
 pub use self::validation::validate_request;
 use self::watches::Watches;
 use crate::control::{
-    ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
+    ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, PartitionSizes,
+    REPORT_INTERVAL,
 };
 use crate::frontier::Mirror;
 use crate::gateway::{AdmissionLimits, Deferral, GatewayQueue, LeaderAdmission};
@@ -78,8 +80,6 @@ pub struct PartitionStats {
     pub is_suspended: bool,
     pub closed: Timestamp,
     pub collection_count: usize,
-    /// The frozen copies that moves have left here, in order of id. They count toward no quota.
-    pub exported_copies: Vec<CollectionId>,
     pub hold_count: usize,
     pub undecided_count: usize,
     /// Among the undecided transactions, which keep the uppers of their tables back.
@@ -105,7 +105,7 @@ pub struct DataPlane {
     exports: Exports,
     queue: GatewayQueue<DataRequest>,
     admission: LeaderAdmission,
-    /// Of followers too, so that the first report of a new leader has them.
+    /// Those of the tenants with a storage quota. Of followers too, for the allowances of a new leader.
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     deferral: Deferral,
     merged: MergedRequests,
@@ -208,7 +208,6 @@ impl DataPlane {
                 .is_suspended(replica.leader.as_ref().map_or(0, |it| it.term)),
             closed: replica.state.closed(),
             collection_count: replica.state.collections().len(),
-            exported_copies: replica.state.list_exported_copies(),
             hold_count: replica.state.hold_count(),
             undecided_count: replica.state.undecided().len(),
             lowest_proposal: replica.state.undecided().values().map(|it| it.proposal).min(),
@@ -227,10 +226,31 @@ impl DataPlane {
         self.link.set_usage(usage);
     }
 
-    /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
-    pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
-        self.tenant_bytes = tenant_bytes;
+    /// Takes a measurement of every replica. Those of the partitions `led`, which this node has led
+    /// since before it began, go to the catalog: another replica may have been behind.
+    pub fn set_partition_sizes(&mut self, mut sizes: Vec<PartitionSizes>, led: &[GroupId]) {
+        let catalog = self.link.catalog();
+        let has_quota = |(tenant, _): &(TenantId, u64)| {
+            catalog.get_tenant(*tenant).is_some_and(|it| it.quota.storage_bytes.is_some())
+        };
+        let select_bytes =
+            |it: &PartitionSizes| (it.partition, it.iter_bytes().filter(has_quota).collect());
+        self.tenant_bytes = sizes.iter().map(select_bytes).collect();
         self.update_allowances();
+        sizes.retain(|it| led.contains(&it.partition));
+        for sizes in &mut sizes {
+            let replica = self.partitions.get(&sizes.partition);
+            for (id, stage) in replica.iter().flat_map(|it| it.state.iter_stage_sizes()) {
+                // A view's output has its own allowance.
+                if let Some(entry) = self.link.catalog().get_collection(id)
+                    && entry.cluster.is_none()
+                {
+                    let byte_count = stage.byte_count.saturating_sub(stage.retraction_bytes);
+                    sizes.add_staged_bytes(entry.tenant, byte_count);
+                }
+            }
+        }
+        self.link.report_sizes(sizes);
     }
 
     /// Gives the storage quotas the latest sizes and the open stages of the partitions that this node leads.
@@ -423,15 +443,14 @@ impl DataPlane {
                     leader.catalog_sync.list_replicated(&replica.state, catalog, &status);
             }
             let replicas = GroupReport::from(&status);
-            Some(PartitionReport {
-                replicas,
-                tenant_bytes: self.tenant_bytes.get(id).cloned().unwrap_or_default(),
-                ..report
-            })
+            let is_version_6 = self.link.cluster_version() < ClusterVersion::V7;
+            let tenant_bytes = self.tenant_bytes.get(id).filter(|_| is_version_6);
+            let tenant_bytes = tenant_bytes.cloned().unwrap_or_default();
+            Some(PartitionReport { replicas, tenant_bytes, ..report })
         });
         let partitions = partitions.collect();
         let read_token = self.has_stalled_partition().then(|| self.link.read_token());
-        let loads = self.build_load_reports(now);
+        let (loads, write_reports) = (self.build_load_reports(now), self.seal_writes());
         // An earlier cluster version has no dropped tenant, and cannot send the timestamp.
         let dropped_tenant = self.link.catalog().iter_dropped_tenants().next();
         let report = NodeReport {
@@ -439,7 +458,12 @@ impl DataPlane {
             is_stopping: self.is_stopping,
             read_token,
             loads,
-            erased_version: self.get_erased_version(),
+            write_reports,
+            erased_version: if self.has_unbilled_erased_writes() {
+                0
+            } else {
+                self.get_erased_version()
+            },
             published: dropped_tenant.map_or(Timestamp::MIN, |_| self.link.timeline().published()),
             ..NodeReport::default()
         };

@@ -19,17 +19,18 @@ mod queue;
 mod quotas;
 mod signature;
 mod tenants;
+mod usage;
 mod write_rates;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse};
+use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse, Traffic};
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::PartitionSubscription;
 use jovial_proto::{Principal, Rejection};
-use jovial_types::{CollectionId, TenantId};
-use parking_lot::RwLock;
+use jovial_types::CollectionId;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
 use self::access_set::AccessSet;
@@ -55,6 +56,7 @@ pub use self::quotas::TenantBytes;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
+pub use self::usage::CollectionSize;
 pub use self::write_rates::WriteCharge;
 use crate::ConnectionId;
 use crate::catalog::CatalogDelta;
@@ -72,13 +74,16 @@ pub struct RequestFilter {
     /// Empty until a node that joined with a blank disk hears from the catalog.
     signer: OnceLock<Signer>,
     memory: Admission,
+    /// That of the collections which `tenants` does not have yet.
+    deferred_traffic: Mutex<FxHashMap<CollectionId, Traffic>>,
 }
 
 impl RequestFilter {
     /// `max_bytes` bounds the memory of the requests of this node's clients.
     pub fn new(max_bytes: usize) -> Self {
         let memory = Admission::new(max_bytes);
-        Self { tenants: RwLock::default(), signer: OnceLock::new(), memory }
+        let (tenants, signer, deferred_traffic) = Default::default();
+        Self { tenants, signer, memory, deferred_traffic }
     }
 
     pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
@@ -87,49 +92,6 @@ impl RequestFilter {
 
     pub fn get_collection_name(&self, collection: CollectionId) -> Option<Arc<str>> {
         Some(self.tenants.read().get_collection(collection)?.name.clone())
-    }
-
-    /// Returns whether the tenant of `collection` is over its storage quota, if it has one.
-    pub fn is_over_storage_quota(&self, collection: CollectionId) -> Option<bool> {
-        let tenants = self.tenants.read();
-        let owner = tenants.get_owner(collection)?;
-        owner.quota.storage_bytes.map(|_| owner.is_over_storage_quota)
-    }
-
-    /// Sums the bytes of collections by tenant, for the tenants that have a storage quota.
-    pub fn sum_quota_bytes(&self, collections: &[(CollectionId, u64)]) -> Vec<(TenantId, u64)> {
-        let (tenants, mut sums) = (self.tenants.read(), BTreeMap::new());
-        for (collection, byte_count) in collections {
-            if let Some(owner) = tenants.get_owner(*collection)
-                && owner.quota.storage_bytes.is_some()
-            {
-                *sums.entry(owner.id).or_default() += byte_count;
-            }
-        }
-        sums.into_iter().collect()
-    }
-
-    /// Sums the amounts of collections by tenant. It omits those of removed collections.
-    pub fn sum_by_tenant<T: Default + std::ops::AddAssign>(
-        &self,
-        amounts: impl IntoIterator<Item = (CollectionId, T)>,
-    ) -> Vec<(TenantId, T)> {
-        let (mut amounts, mut sums) =
-            (amounts.into_iter().peekable(), FxHashMap::<_, T>::default());
-        while amounts.peek().is_some() {
-            // The data thread waits for this lock when the catalog changes.
-            let tenants = self.tenants.read();
-            for (collection, amount) in amounts.by_ref().take(1024) {
-                if let Some(entry) = tenants.get_collection(collection) {
-                    *sums.entry(entry.tenant).or_default() += amount;
-                }
-            }
-        }
-        sums.into_iter().collect()
-    }
-
-    pub fn has_quotas(&self) -> bool {
-        self.tenants.read().has_quotas()
     }
 
     pub fn set_secret(&self, secret: &ClusterSecret) {

@@ -144,6 +144,10 @@ pub enum Command {
     AdvanceListedSinces(SinceBatch),
     /// Precedes the `ApplyCatalog` of the version that it is from.
     SetScopedSinces(super::ScopedSinces),
+    /// The catalog has the write meter's seal at `billed_at`. From cluster version 7.
+    SealWrites {
+        billed_at: Timestamp,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -91,6 +91,7 @@ fn list_new_holds(command: &Command) -> Vec<(CollectionId, Timestamp)> {
         | Command::BeginCheckedTerm { .. }
         | Command::UpdateLosses(_)
         | Command::SetScopedSinces(_)
+        | Command::SealWrites { .. }
         | Command::AdvanceListedSinces(_) => Vec::new(),
     }
 }

@@ -121,6 +121,7 @@ impl Partition {
         let (table_upper, end) = (self.confirmed.next(), self.take_stamp());
         self.lost_until = Some(end);
         self.record_lost_interval(end);
+        self.write_meter.discard_unsealed_bytes();
         if self.rules >= Rules::Version3 {
             self.attempts.forget_numbered_outcomes();
         }

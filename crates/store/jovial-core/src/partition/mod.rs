@@ -31,6 +31,7 @@ mod streams;
 mod tests;
 mod transactions;
 mod undecided;
+mod write_meter;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,6 +67,7 @@ pub use self::stored::PAYLOAD_VALIDATOR;
 use self::stored::Rules;
 use self::transactions::Unsettled;
 use self::undecided::UndecidedTable;
+pub use self::write_meter::{TenantWrites, WriteMeter};
 use crate::storage::{StageId, StorageCommand};
 
 /// The metadata and gaps at which a list of descriptions ends.
@@ -118,6 +120,7 @@ pub struct Partition {
     loss_check: LossCheck,
     /// From the catalog.
     scoped_sinces: ScopedSinces,
+    write_meter: WriteMeter,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     #[serde(skip)]
@@ -139,7 +142,11 @@ impl Partition {
         self.rules = entry.rules;
         self.raise_closed(entry.stamp.previous());
         for command in &entry.commands {
+            let effect_count = effects.len();
             handle_result(self.apply_command(command, effects));
+            if self.is_entry_metered() && !matches!(command, Command::Import(_)) {
+                self.count_written_rows(&effects[effect_count..]);
+            }
             self.collections.restore_order();
         }
         self.raise_closed(entry.stamp);
@@ -199,6 +206,7 @@ impl Partition {
             Command::BeginCheckedTerm { term } => self.begin_checked_term(*term, effects),
             Command::UpdateLosses(update) => self.update_losses(update, effects),
             Command::SetScopedSinces(sinces) => self.scoped_sinces.clone_from(sinces),
+            Command::SealWrites { billed_at } => self.seal_writes(*billed_at),
             Command::Barrier => {}
         }
         Applied::Done

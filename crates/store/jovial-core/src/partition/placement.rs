@@ -253,6 +253,7 @@ impl Partition {
     ) {
         let mut remove = |id: &CollectionId| {
             self.record_departure(*id);
+            self.attribute_writes(*id);
             let state = self.collections.remove(id);
             if let Some(state) =
                 state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)

@@ -124,12 +124,13 @@ mod tests {
 
     fn build_message(topology: Topology) -> PeerMessage {
         let deltas = vec![Arc::new(CatalogDelta { topology: Some(topology), ..<_>::default() })];
-        let (secret, leader_hints, usage_report_id) = Default::default();
+        let (secret, leader_hints, usage_report_id, billed_times) = Default::default();
         PeerMessage::Control(ControlMessage::CatalogUpdate {
             deltas,
             secret,
             leader_hints,
             usage_report_id,
+            billed_times,
         })
     }
 

@@ -1,12 +1,16 @@
-//! The sizes that count toward a quota. `TABLE` shares its group with a much larger collection, so
+//! The sizes that are billed and count toward a quota. `TABLE` shares its group with a much larger collection, so
 //! no merge removes its garbage.
 
+use std::sync::Arc;
+
+use jovial_core::gateway::CollectionSize;
 use jovial_core::storage::{StageId, StorageCommand};
 use jovial_types::{CollectionId, LeaseId, Row, Timestamp};
 
 use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning};
 use super::simulated_disk::SimulatedDisk;
-use crate::ScanPriority::{self, Normal, Urgent};
+use crate::ScanPriority::{self, Background, Normal, Urgent};
+use crate::group::Group;
 use crate::live_size::LiveSizeScanner;
 use crate::options::Tuning;
 
@@ -32,18 +36,29 @@ fn advance_since(node: &TestEngine, since: u64) {
     node.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(since))]));
 }
 
-fn get_live_bytes(node: &TestEngine, priority: ScanPriority) -> u64 {
-    let sizes = node.engine.track_live_sizes(GROUP, |id| (id == TABLE).then_some(priority));
-    sizes.iter().map(|(_, byte_count)| byte_count).sum()
+fn measure_collection(
+    node: &TestEngine,
+    id: CollectionId,
+    priority: ScanPriority,
+) -> CollectionSize {
+    let (sizes, _) = node.engine.track_live_sizes(GROUP, |_| priority).unwrap();
+    sizes.into_iter().find(|size| size.collection == id).unwrap()
 }
 
-/// Runs one step if any is needed, and returns whether it did.
+fn get_live_bytes(node: &TestEngine, priority: ScanPriority) -> u64 {
+    measure_collection(node, TABLE, priority).byte_count
+}
+
+fn find_step(node: &TestEngine) -> Option<(ScanPriority, Arc<Group>, CollectionId)> {
+    LiveSizeScanner::plan_steps(&node.engine.shared).into_iter().find(|step| step.2 == TABLE)
+}
+
+/// Runs one step for `TABLE` if any is needed, and returns whether it did.
 fn run_step(node: &TestEngine) -> bool {
     let shared = &node.engine.shared;
-    let step = LiveSizeScanner::plan_steps(shared).pop();
-    let run = |(_, group, id): (_, std::sync::Arc<_>, _)| {
-        LiveSizeScanner::default().run_step(shared, &group, id)
-    };
+    let step = find_step(node);
+    let run =
+        |(_, group, id): (_, Arc<_>, _)| LiveSizeScanner::default().run_step(shared, &group, id);
     step.map(run).transpose().unwrap().is_some()
 }
 
@@ -103,15 +118,34 @@ fn count_writes_and_stages_without_another_scan() {
 }
 
 #[test]
-fn scan_for_little_garbage_only_if_urgent() {
+fn scan_for_little_garbage_only_if_urgent_or_idle() {
     let node = create_engine();
     scan_live_bytes(&node, Normal);
     node.write_keys(0..10, 2, -1);
+    node.write_keys(10..20, 3, -1);
     advance_since(&node, 2);
     assert!(!run_step(&node));
-    assert_eq!(scan_live_bytes(&node, Urgent), 990 * ROW_BYTES);
+    assert!(scan_live_bytes(&node, Urgent).abs_diff(1000 * ROW_BYTES) <= 20);
+    get_live_bytes(&node, Normal);
     advance_since(&node, 3);
+    assert_eq!(find_step(&node).unwrap().0, Background);
+    assert_eq!(scan_live_bytes(&node, Normal), 980 * ROW_BYTES);
+    advance_since(&node, 4);
+    get_live_bytes(&node, Urgent);
     assert!(!run_step(&node));
+}
+
+#[test]
+fn need_first_scan_only_for_rows_that_precede_tracking() {
+    let (node, collection) = (create_engine(), CollectionId(3));
+    assert!(!measure_collection(&node, TABLE, Background).is_scanned);
+    assert_eq!(find_step(&node).unwrap().0, Normal);
+    let rows = [Row { key: b"", value: &[0; 100], diff: 1 }].into_iter().collect();
+    node.execute(StorageCommand::Write { collection, timestamp: Timestamp(2), rows });
+    let size = measure_collection(&node, collection, Background);
+    assert!(size.is_scanned && size.byte_count >= 100, "{size:?}");
+    while run_step(&node) {}
+    assert!(measure_collection(&node, TABLE, Background).is_scanned);
 }
 
 #[test]

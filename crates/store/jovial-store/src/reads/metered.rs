@@ -8,7 +8,14 @@ use jovial_types::{CollectionId, GroupId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub type ReadBytes = FxHashMap<(GroupId, CollectionId), u64>;
+pub type ReadBytes = FxHashMap<(GroupId, CollectionId), ReadCounts>;
+
+#[derive(Default)]
+pub struct ReadCounts {
+    pub total_bytes: u64,
+    /// Without the pages of moves.
+    pub client_bytes: u64,
+}
 
 pub struct MeteredRead {
     pub(super) read: PinnedRead,
@@ -17,6 +24,7 @@ pub struct MeteredRead {
 
 pub(super) struct PageCounter {
     pub group: GroupId,
+    pub is_move: bool,
     /// One for each target of the query.
     pub collections: Vec<CollectionId>,
     pub read_bytes: Arc<Mutex<ReadBytes>>,
@@ -41,7 +49,10 @@ impl PageCounter {
         let mut read_bytes = self.read_bytes.lock();
         for chunk in &page.chunks {
             let key = (self.group, self.collections[chunk.target_index as usize]);
-            *read_bytes.entry(key).or_default() += chunk.rows.byte_count() as u64;
+            let (counts, byte_count) =
+                (read_bytes.entry(key).or_default(), chunk.rows.byte_count());
+            counts.total_bytes += byte_count as u64;
+            counts.client_bytes += if self.is_move { 0 } else { byte_count as u64 };
         }
     }
 }

@@ -147,10 +147,12 @@ impl ReadPool {
         engine: &Engine,
         (group, timestamp): (GroupId, Timestamp),
         query: Query,
+        is_move: bool,
     ) -> MeteredRead {
         let collections = query.targets.iter().map(|target| target.collection).collect();
         let read = engine.pin_read(group, timestamp, query);
-        let counter = PageCounter { group, collections, read_bytes: self.read_bytes.clone() };
+        let counter =
+            PageCounter { group, is_move, collections, read_bytes: self.read_bytes.clone() };
         MeteredRead { read, counter }
     }
 

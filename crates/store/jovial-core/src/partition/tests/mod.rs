@@ -18,6 +18,7 @@ mod losses;
 mod moves;
 mod streams;
 mod trailing;
+mod write_meter;
 
 const TABLE: CollectionId = CollectionId(1);
 const OTHER_TABLE: CollectionId = CollectionId(2);
