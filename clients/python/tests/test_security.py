@@ -88,6 +88,23 @@ def test_tenant_is_denied_every_call_on_other_tenant(tenant_client: jovial.Clien
             call()
 
 
+def test_name_no_table_of_other_tenant_in_outcome(
+    secure_cluster: Cluster, tenant_client: jovial.Client
+) -> None:
+    directory = secure_cluster.directory / "tls/operator"
+    with jovial.Client(secure_cluster.sessions, tls_directory=directory) as operator:
+        operator.create_collections("other/secret")
+        with operator.transaction("own/foreign") as transaction:
+            transaction.write("other/secret", "key", "")
+        operator.drop_collections("other/secret")
+        operator.create_collections("other/secret")
+        with pytest.raises(jovial.CompactedError, match="other/secret"):
+            operator.get_outcome("own/foreign")
+    with pytest.raises(jovial.CompactedError) as refusal:
+        tenant_client.get_outcome("own/foreign")
+    assert "secret" not in str(refusal.value)
+
+
 def test_http_follows_same_rules(secure_cluster: Cluster, tmp_path: Path) -> None:
     directory = issue_credential(secure_cluster, "tenant:own", tmp_path)
     url = f"https://{secure_cluster.sessions[0]}/v1/describe-collection"

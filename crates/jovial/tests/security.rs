@@ -668,14 +668,14 @@ async fn limit_hidden_collections_to_their_creators() {
     let list = wrap_catalog(CatalogRequest::ListHiddenCollections { after: None });
     assert!(own.is_denied(list.clone()).await && !session.is_denied(list).await);
     assert!(rival.is_denied(publish(0)).await && worker.is_denied(publish(0)).await);
-    assert!(controller.is_denied(publish(1)).await);
+    assert!(controller.is_denied(publish(0)).await && controller.is_denied(publish(1)).await);
     // It would exceed the limit on metadata.
     let mutation =
         Mutation::RestoreMetadata { collection: hidden[1].id(), version: 1, metadata: "m".into() };
     let attempt = Attempt { lease_token: own.open_lease().await, sequence: 1, watermark: 1 };
     let restore = DataRequest::Mutate { partition: hidden[1].partition(), attempt, mutation };
     assert!(own.is_denied(Request::Data(restore)).await);
-    assert!(controller.send(publish(0)).await.is_ok() && own.send(publish(1)).await.is_ok());
+    assert!(session.send(publish(0)).await.is_ok() && own.send(publish(1)).await.is_ok());
 }
 
 /// Returns a requester with one credential at each node of `cluster`.
@@ -753,6 +753,21 @@ async fn deny_worker_the_created_and_restored_views_of_another_cluster() {
         let (above, max_wait) = Default::default();
         let request = DataRequest::AwaitReader { partition, source, above, max_wait };
         assert_eq!(worker.is_denied(Request::Data(request)).await, is_expected, "{name}");
+    }
+
+    // These commands correct the record of each view's cluster.
+    let session = Requester::new(&cluster, "session", "session");
+    let CollectionEntry { id, .. } = session.resolve_name("acme/first").await;
+    let mut config = jovial_client::ClientConfig::new(cluster.addresses());
+    config.security = session.client.security.clone();
+    let client = jovial_client::Client::connect(config).await.unwrap();
+    for arguments in [["upgrade", "finalize"], ["recover", "quorum"]] {
+        let mutation =
+            CatalogMutation::AssignSources { collections: vec![id], cluster: "c9".into() };
+        client.change_catalog(mutation).await.unwrap();
+        cluster.run(&arguments);
+        let entry = client.get_catalog_entries(&[id]).await.unwrap().remove(0).unwrap();
+        assert_eq!(entry.cluster.as_deref(), Some("c1"), "{arguments:?}");
     }
 }
 

@@ -6,6 +6,7 @@ use jovial_client::Client;
 use jovial_client::diagnosis::UpgradeReport;
 use serde_json::json;
 
+use super::view::assign_view_outputs;
 use crate::options::GlobalOptions;
 use crate::output::{escape_control_characters, format_table};
 use crate::runtime;
@@ -29,6 +30,7 @@ impl Command {
                     output.print(&report, format_report(&report))?;
                 }
                 Self::Finalize => {
+                    assign_view_outputs(&client).await?;
                     let version = client.finalize_upgrade().await?;
                     let text = format_args!("The cluster version is {version}.");
                     output.print(&json!({"cluster_version": version}), text)?;

@@ -1,10 +1,12 @@
 //! The commands `view` and `cluster`.
 
+use std::collections::BTreeMap;
+
 use clap::{Args, Subcommand};
 use jovial_client::{Client, Error, ErrorKind, Lease, LeaseOptions, OwnerKind};
 use jovial_services::{
     ExternalWorkload, OperatorWorkload, ViewSpec, Workload, create_views, drop_view, list_clusters,
-    list_view_statuses, replace_view, set_replica_count,
+    list_view_statuses, list_views, replace_view, set_replica_count,
 };
 use serde_json::json;
 
@@ -226,4 +228,17 @@ async fn print_views(
         }
         [report.name, report.cluster, op, inputs, report.state, cause]
     })?)
+}
+
+/// Records each view's cluster in the catalog, without which a `worker:CLUSTER` credential cannot write
+/// it. A view of release 0.5.0 lacks the record, and a forced recovery of the catalog can lose it.
+pub async fn assign_view_outputs(client: &Client) -> jovial_client::Result<()> {
+    let mut outputs = BTreeMap::<_, Vec<_>>::new();
+    for view in list_views(client).await? {
+        outputs.entry(view.cluster).or_default().push(view.output.id);
+    }
+    for (cluster, ids) in outputs {
+        client.assign_sources(&ids, &cluster).await?;
+    }
+    Ok(())
 }

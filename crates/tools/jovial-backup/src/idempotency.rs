@@ -11,6 +11,7 @@ use jovial_client::{
     RestoreEvidence, Result, Row, Rows, RowsBuilder, TableOrigin, Timestamp, WrittenHistory,
     collect_id_ranges, split_collection_name,
 };
+use jovial_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -97,7 +98,7 @@ pub(crate) fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<
         return None;
     }
     fields.insert(TIMESTAMP_FIELD.into(), timestamp.0.into());
-    serde_json::to_vec(&record).ok()
+    encode_record(&record)
 }
 
 /// Returns `rows` of an idempotency table in one form, without what a backup or a restore
@@ -416,5 +417,21 @@ async fn update_rows(
 pub(crate) fn set_field(record: &[u8], name: &str, value: Value) -> Option<Vec<u8>> {
     let mut record: Value = serde_json::from_slice(record).ok()?;
     record.get_mut("v1")?.as_object_mut()?.insert(name.into(), value);
-    serde_json::to_vec(&record).ok()
+    encode_record(&record)
+}
+
+/// Returns `None` if `record` may not fit in a row. No session writes one of that size.
+fn encode_record(record: &Value) -> Option<Vec<u8>> {
+    serde_json::to_vec(record).ok().filter(|value| value.len() <= MAX_ROW_BYTES - MAX_KEY_BYTES)
+}
+
+#[test]
+fn leave_record_unchanged_that_would_exceed_a_row() {
+    for (note_bytes, is_expected) in [(1, true), (MAX_ROW_BYTES - 50, false)] {
+        let record =
+            serde_json::json!({"v1": {"is_committed": true, "note": "x".repeat(note_bytes)}});
+        let value = record.to_string().into_bytes();
+        assert_eq!(annotate_record(&value, Timestamp::MAX).is_some(), is_expected);
+        assert_eq!(set_field(&value, SUPERSEDED_FIELD, true.into()).is_some(), is_expected);
+    }
 }

@@ -24,7 +24,12 @@ impl IdempotencyKey<'_> {
         }
         let (key_table, tables) = self.read_origins(tables).await?;
         match commit.find_loss(&key_table, &tables, &self.repeated_names) {
-            Some((name, loss)) => Err(build_superseded_error(record, &format!("{name} {loss}"))),
+            Some((name, loss)) => {
+                // A caller of all tenants may have used the key for any table.
+                let is_visible = self.caller.authorize_collection(name).is_ok();
+                let name = if is_visible { name } else { "a table of another tenant" };
+                Err(build_superseded_error(record, &format!("{name} {loss}")))
+            }
             None => Ok(()),
         }
     }

@@ -84,8 +84,8 @@ pub fn try_visit_part<'a, E>(
     })?;
     let mut touch = |collection, access| visit(Touch::new(collection, access, 0));
     part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write))?;
-    part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Read))?;
-    part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read))
+    part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Lock))?;
+    part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Lock))
 }
 
 /// Returns the collection that `request` is accounted to.
@@ -126,7 +126,7 @@ impl<'a> AccessSet<'a> {
                 parts.iter().try_for_each(|part| try_visit_part(part, &mut visit))
             }
             DataRequest::Reserve { ranges, .. } => {
-                ranges.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
+                ranges.iter().try_for_each(|(id, _)| touch(*id, Access::Lock, 0))
             }
             DataRequest::Read(read) => read
                 .query

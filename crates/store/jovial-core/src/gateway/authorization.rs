@@ -8,10 +8,11 @@ use jovial_proto::control::{
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{Principal, Refusal, Rejection, Role};
 use jovial_types::limits::MAX_NAME_BYTES;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
+use jovial_types::{ClusterVersion, CollectionId, CollectionKind, Error, ErrorKind};
 
 use super::access_set::AccessSet;
 use super::tenants::TenantIndex;
+use crate::partition::KEY_TABLE_SUFFIX;
 
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
 pub(crate) const SYSTEM_TENANT: &str = "system";
@@ -35,6 +36,8 @@ pub enum Access {
     Inspect,
     /// Read or hold.
     Read,
+    /// Reserve keys or commit a precondition, which makes writers wait.
+    Lock,
     /// Commit, append or set metadata.
     Write,
     Create,
@@ -85,6 +88,8 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
     let is_read = matches!(access, Access::Inspect | Access::Read);
     match role {
         Role::Local | Role::Operator | Role::Store => true,
+        // Sessions, backups and restores act on these records with their own rights.
+        Role::Tenant { .. } if name == &KEY_TABLE_SUFFIX[1..] && !is_read => false,
         Role::Tenant { .. } => is_own_tenant(role, Some(owner)),
         Role::Reader { tenant } => {
             is_read && (tenant.is_none() || is_own_tenant(role, Some(owner)))
@@ -98,21 +103,23 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
                 || ([VIEWS_TABLE, COPIES_TABLE, CLUSTERS_TABLE, IDEMPOTENCY_TABLE].contains(&name)
                     && access != Access::Alter)
         }
-        // It completes the creation of a view that a crash interrupted.
-        Role::Controller { .. } if access == Access::Publish => {
-            !is_system && kind == CollectionKind::Source
-        }
         Role::Controller { cluster } => {
             let is_own = [ASSIGNMENTS_TABLE_PREFIX, REPLICAS_TABLE_PREFIX]
                 .iter()
                 .any(|prefix| name.strip_prefix(prefix) == Some(cluster));
             is_system && (is_own || (name == VIEWS_TABLE && access == Access::Create))
         }
-        Role::Worker if is_system => {
-            access == Access::Write && name.starts_with(REPLICAS_TABLE_PREFIX)
-        }
-        Role::ClusterWorker { cluster } if is_system => {
-            access == Access::Write && name.strip_prefix(REPLICAS_TABLE_PREFIX) == Some(cluster)
+        // A worker records a view's failure on the precondition that its assignment is unchanged.
+        Role::Worker | Role::ClusterWorker { .. } if is_system => {
+            let is_own = |prefix| match (name.strip_prefix(prefix), role) {
+                (suffix, Role::ClusterWorker { cluster }) => suffix == Some(cluster),
+                (suffix, _) => suffix.is_some(),
+            };
+            match access {
+                Access::Write => is_own(REPLICAS_TABLE_PREFIX),
+                Access::Lock => is_own(REPLICAS_TABLE_PREFIX) || is_own(ASSIGNMENTS_TABLE_PREFIX),
+                _ => false,
+            }
         }
         Role::Worker | Role::ClusterWorker { .. } => {
             access == Access::Write && kind == CollectionKind::Source
@@ -124,6 +131,7 @@ impl Access {
     fn get_verb(self) -> &'static str {
         match self {
             Self::Inspect | Self::Read => "read",
+            Self::Lock => "lock or commit a precondition on",
             Self::Write => "write",
             Self::Create => "create",
             Self::Publish => "publish",
@@ -181,6 +189,15 @@ pub fn authorize_collection(
         Some(entry) => match (role, entry.cluster.as_deref()) {
             (Role::ClusterWorker { cluster }, Some(owner)) if owner != cluster => {
                 let action = format!("write {}, a view of cluster {owner:?}", quote(&entry.name));
+                Err(deny(principal, &action))
+            }
+            // Until the finalization, a view of release 0.5.0 has no cluster.
+            (Role::ClusterWorker { .. }, None)
+                if entry.kind == CollectionKind::Source
+                    && tenants.cluster_version() >= ClusterVersion::V7 =>
+            {
+                let action =
+                    format!("write {}, which is no view of its cluster", quote(&entry.name));
                 Err(deny(principal, &action))
             }
             _ => authorize_name(principal, access, &entry.name, entry.kind),
@@ -241,7 +258,7 @@ pub fn authorize_data(
     if let DataRequest::Mutate { mutation: Mutation::RestoreMetadata { .. }, .. } = access_set.0 {
         return require(false, principal, || "restore metadata".into());
     }
-    // Preconditions and reservations only read, but they make writers wait.
+    // Even one that names no collection is logged.
     if let DataRequest::Commit { .. } | DataRequest::Reserve { .. } = access_set.0 {
         require(!principal.role.is_read_only(), principal, || "write or lock".into())?;
     }

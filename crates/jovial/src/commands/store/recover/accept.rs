@@ -11,8 +11,8 @@ use jovial_proto::control::CollectionEntry;
 use jovial_types::{Error, ErrorKind};
 use serde_json::json;
 
-use super::format_groups;
 use super::losses::LossCheck;
+use super::{VIEWS_TABLE_NAME, format_groups, reassign_views};
 use crate::commands::store::create_admin_client;
 use crate::options::GlobalOptions;
 use crate::output::escape_control_characters;
@@ -92,6 +92,9 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
             let text = format!("{} is readable.", escape_control_characters(name));
             options.output().print(&json!({"table": name}), text)?;
         }
+    }
+    if names.iter().any(|name| name == VIEWS_TABLE_NAME) {
+        reassign_views(&client).await;
     }
     Ok(())
 }

@@ -10,15 +10,20 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use jovial_client::Client;
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_types::GroupId;
 
+use crate::commands::view::assign_view_outputs;
 use crate::options::GlobalOptions;
+use crate::output::escape_control_characters;
 use crate::runtime;
 
 /// How long one step waits for the groups that are recovering unaided.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+const VIEWS_TABLE_NAME: &str = "system/views";
+const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(150);
 
 #[derive(Debug, Subcommand)]
@@ -62,6 +67,17 @@ async fn request_repair(
     match client.call(address, request).await? {
         AdminResponse::Groups(groups) => Ok(groups),
         other => bail!("unexpected response from {address}: {other:?}"),
+    }
+}
+
+/// Restores the views' clusters in the catalog. A failure does not undo the recovery, so it only warns.
+async fn reassign_views(client: &Client) {
+    if let Err(error) = assign_view_outputs(&client.with_timeout(REASSIGNMENT_TIMEOUT)).await {
+        eprintln!(
+            "warning: `worker:CLUSTER` credentials may be denied their views until you repeat \
+             `jovial recover quorum`: {}",
+            escape_control_characters(&error.to_string())
+        );
     }
 }
 

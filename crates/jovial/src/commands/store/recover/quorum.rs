@@ -13,7 +13,10 @@ use serde_json::json;
 
 use super::losses::LossCheck;
 use super::plan::plan_recovery;
-use super::{POLL_INTERVAL, RECOVERY_TIMEOUT, format_groups, request_repair};
+use super::{
+    POLL_INTERVAL, RECOVERY_TIMEOUT, VIEWS_TABLE_NAME, format_groups, reassign_views,
+    request_repair,
+};
 use crate::commands::store::create_admin_client;
 use crate::options::GlobalOptions;
 use crate::output::escape_control_characters;
@@ -96,11 +99,16 @@ async fn rebuild_groups(
                 let version = client.get_cluster_status().await?.catalog_version;
                 client.wait_for_catalog_version(version).await?;
             }
+            let mut has_refused_views = false;
             for refused in check.list_refused(intervals).await? {
+                has_refused_views |= refused.name == VIEWS_TABLE_NAME;
                 print_refusal(&refused, options)?;
             }
             if plan.unrecoverable.is_empty() {
                 print_lost_collections(&client, options).await?;
+                if !has_refused_views {
+                    reassign_views(&client).await;
+                }
             }
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }

@@ -1,13 +1,13 @@
 //! Each request against each role.
 
-use jovial_proto::control::CollectionEntry;
+use jovial_proto::control::{Bootstrap, CollectionEntry, NewCollection, NodeAddress};
 use jovial_proto::data::{Append, Precondition, TransactionPart};
 use jovial_proto::read::ReadTarget;
 use jovial_types::{GroupId, Rows, Timestamp};
 use serde::de::DeserializeOwned;
 
 use super::*;
-use crate::catalog::CatalogDelta;
+use crate::catalog::{CatalogDelta, create_initial_topology};
 
 /// `operator`, `store` and plaintext connections may send every request, and `relay` gets no connection.
 const ROLES: [&str; 8] = [
@@ -25,11 +25,10 @@ const INSPECTORS: &str = "session controller:c1 worker worker:c1 reader monitor"
 const READERS: &str = "session controller:c1 worker worker:c1 reader";
 const OWN_READERS: &str = "session controller:c1 worker worker:c1 tenant:a reader reader:a";
 const OWN_WRITERS: &str = "session tenant:a";
-const SOURCE_WRITERS: &str = "session worker worker:c1 tenant:a";
-const LOCKERS: &str = "session controller:c1 worker worker:c1 tenant:a";
+const SOURCE_WRITERS: &str = "session worker tenant:a";
 
 /// The id of each is its index plus 1. A name that ends in a cluster's is assigned to that cluster.
-const NAMES: [&str; 8] = [
+const NAMES: [&str; 11] = [
     "a/table",
     "a/source",
     "b/table",
@@ -38,6 +37,9 @@ const NAMES: [&str; 8] = [
     "system/views",
     "system/replicas.c1",
     "system/replicas.c2",
+    "system/assignments.c1",
+    "system/assignments.c2",
+    "a/_idempotency",
 ];
 
 fn get_id(name: &str) -> CollectionId {
@@ -151,10 +153,9 @@ fn authorize_each_data_request() {
     for (variant, _) in list_variants::<DataRequest>().into_iter().filter(|it| it.0 != "Mutate") {
         let expected = match &*variant {
             "GetTimestamp" | "DowngradeEach" => [EVERYONE, EVERYONE],
-            "Commit" | "AwaitReader" => [OWN_WRITERS, "session"],
+            "Commit" | "AwaitReader" | "Reserve" => [OWN_WRITERS, "session"],
             "Read" => [OWN_READERS, READERS],
             "Describe" | "ListHolds" | "ResolveNames" => [EVERYONE, INSPECTORS],
-            "Reserve" => [LOCKERS, "session controller:c1 worker worker:c1"],
             _ => ["", ""],
         };
         let roles = ["a/table", "b/table"]
@@ -167,14 +168,76 @@ fn authorize_each_data_request() {
         ("system/views", "session"),
         ("system/replicas.c1", "controller:c1 worker worker:c1"),
         ("system/replicas.c2", "worker"),
+        ("system/assignments.c1", "controller:c1"),
+        ("a/_idempotency", "session"),
     ] {
         assert_eq!(list_data_roles(&create_data_request("Commit", name)), expected, "{name}");
     }
-    // Its precondition only reads, but makes writers wait.
-    let guard = Precondition { collection: get_id("a/table"), ..decode_zeros(&[]).unwrap() };
-    let parts = vec![TransactionPart { preconditions: vec![guard], ..Default::default() }];
-    let commit = DataRequest::Commit { attempt: decode_zeros(&[]).unwrap(), parts };
-    assert_eq!(list_data_roles(&commit), LOCKERS);
+}
+
+#[test]
+fn allow_locks_and_preconditions_only_to_writers() {
+    for (name, expected) in [
+        ("a/table", OWN_WRITERS),
+        ("a/view.c1", OWN_WRITERS),
+        ("a/_idempotency", "session"),
+        ("b/table", "session"),
+        ("system/views", "session"),
+        ("system/replicas.c1", "controller:c1 worker worker:c1"),
+        ("system/assignments.c1", "controller:c1 worker worker:c1"),
+        ("system/assignments.c2", "worker"),
+    ] {
+        let guard = Precondition { collection: get_id(name), ..decode_zeros(&[]).unwrap() };
+        let parts = [
+            TransactionPart { preconditions: vec![guard], ..Default::default() },
+            TransactionPart { metadata_versions: vec![(get_id(name), 0)], ..Default::default() },
+        ];
+        let attempt = || decode_zeros(&[]).unwrap();
+        let commits = parts.map(|it| DataRequest::Commit { attempt: attempt(), parts: vec![it] });
+        for request in commits.iter().chain([&create_data_request("Reserve", name)]) {
+            assert_eq!(list_data_roles(request), expected, "{name}: {request:?}");
+        }
+    }
+}
+
+#[test]
+fn reserve_table_of_idempotency_keys_for_sessions() {
+    let name = "a/_idempotency";
+    for variant in ["Stage", "SetMetadata"] {
+        assert_eq!(list_data_roles(&create_mutation_request(variant, name)), "session");
+    }
+    let new = NewCollection { name: name.into(), ..decode_zeros(&[]).unwrap() };
+    for mutation in [
+        CatalogMutation::CreateHiddenCollections(vec![new]),
+        CatalogMutation::DropCollections(vec![get_id(name)]),
+    ] {
+        let request = CatalogRequest::Mutate { token: 0, mutation, name_versions: <_>::default() };
+        assert_eq!(list_control_roles(ControlRequest::Catalog(request)), "session");
+    }
+    assert_eq!(list_data_roles(&create_data_request("Read", name)), OWN_READERS);
+}
+
+#[test]
+fn let_no_controller_publish_a_source() {
+    let mutation = CatalogMutation::PublishCollections(vec![get_id("a/source")]);
+    let request = CatalogRequest::Mutate { token: 0, mutation, name_versions: <_>::default() };
+    assert_eq!(list_control_roles(ControlRequest::Catalog(request)), OWN_WRITERS);
+}
+
+#[test]
+fn let_cluster_worker_write_source_without_cluster_only_until_finalization() {
+    let principal = Principal { name: "test".into(), role: "worker:c1".parse().unwrap() };
+    let mut index = create_index();
+    for (cluster_version, is_expected) in
+        [(ClusterVersion::OLDEST, true), (ClusterVersion::V7, false)]
+    {
+        let nodes = vec![NodeAddress { address: "node".into(), zone: String::new() }];
+        let bootstrap = Bootstrap { nodes, cluster_version, ..Bootstrap::default() };
+        let topology = Some(create_initial_topology(&bootstrap));
+        index.apply_delta(&CatalogDelta { base_version: 1, topology, ..Default::default() });
+        let verdict = authorize_collection(&principal, Access::Write, get_id("a/source"), &index);
+        assert_eq!(verdict.is_ok(), is_expected, "{cluster_version}");
+    }
 }
 
 #[test]
@@ -188,7 +251,7 @@ fn authorize_each_mutation() {
                 [SOURCE_WRITERS, "worker worker:c1", "worker", "session"]
             }
             "Stage" | "SetMetadata" => {
-                [SOURCE_WRITERS, SOURCE_WRITERS, "session worker tenant:a", "session"]
+                [SOURCE_WRITERS, "session worker worker:c1 tenant:a", SOURCE_WRITERS, "session"]
             }
             "AcquireHolds" | "AcquireSkippableHolds" => {
                 [OWN_READERS, OWN_READERS, OWN_READERS, READERS]
