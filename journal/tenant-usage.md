@@ -18,6 +18,9 @@ A collection that gets its first row while it is tracked needs no first scan: ot
 A node without quotas lists its replicas' collections every 2 s, where it listed its leaders' every 5 s.
 After a restart, a size is unknown until the scan, at a tenth of one thread. It counts toward a quota with its garbage meanwhile, since a lower bound would lift the quota for that long.
 
+With the first fix, a moved table of 200 MiB still measured 264 MiB: a scan of the import met rows that also counted as later writes. A scan now never raises a size.
+That is exact without garbage. Comparing each written key with the scan's position would be exact always, but costs each write, and does not work for a stage.
+
 ## Writes that survive a crash
 
 | Option | Result |

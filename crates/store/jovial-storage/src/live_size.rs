@@ -74,6 +74,19 @@ impl TrackedCollection {
         Some((scan.base_bytes, scan.history_bytes + later_bytes))
     }
 
+    /// A row that was written during `scan`, ahead of its position, is both in it and among the later
+    /// writes. The previous size is an upper bound too, so any increase consists of such rows.
+    fn complete_scan(&mut self, mut scan: Scan) {
+        let later_bytes = self.written_bytes - scan.initial_written_bytes;
+        if let Some((base_bytes, pending_bytes)) = self.get_sizes() {
+            let total_bytes = scan.base_bytes + scan.history_bytes + later_bytes;
+            let excess_bytes = total_bytes.saturating_sub(base_bytes + pending_bytes);
+            scan.initial_written_bytes += excess_bytes.min(later_bytes);
+        }
+        self.last_timestamp = self.last_timestamp.max(scan.last_timestamp);
+        self.completed = Some(scan);
+    }
+
     /// Returns the priority of the next step, if one is needed.
     fn plan_step(&self, since: Timestamp) -> Option<ScanPriority> {
         let (Some(scan), Some((base_bytes, pending_bytes))) = (&self.completed, self.get_sizes())
@@ -214,10 +227,7 @@ impl LiveSizeScanner {
             .filter(|it| it.step_number == self.step_count)
         {
             Some(tracked) if scan.next_row.is_some() => tracked.running = Some(Box::new(scan)),
-            Some(tracked) => {
-                tracked.last_timestamp = tracked.last_timestamp.max(scan.last_timestamp);
-                tracked.completed = Some(scan)
-            }
+            Some(tracked) => tracked.complete_scan(scan),
             None => {}
         }
         Ok(())

@@ -136,6 +136,19 @@ fn scan_for_little_garbage_only_if_urgent_or_idle() {
 }
 
 #[test]
+fn count_rows_once_that_are_written_ahead_of_a_scan() {
+    let node = create_engine();
+    // The garbage keeps the stored size from bounding the result.
+    [1, -1].into_iter().for_each(|diff| node.write_keys(5000..8000, 1, diff));
+    scan_live_bytes(&node, Normal);
+    node.write_keys(1000..2000, 2, 1);
+    advance_since(&node, 2);
+    assert!(run_step(&node));
+    node.write_keys(2000..4000, 2, 1);
+    assert!(scan_live_bytes(&node, Normal).abs_diff(4000 * ROW_BYTES) <= 4000);
+}
+
+#[test]
 fn need_first_scan_only_for_rows_that_precede_tracking() {
     let (node, collection) = (create_engine(), CollectionId(3));
     assert!(!measure_collection(&node, TABLE, Background).is_scanned);
