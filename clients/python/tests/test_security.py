@@ -427,6 +427,8 @@ def test_hide_cause_of_failed_view_that_names_other_tenant(
         for name, input_name in inputs.items():
             operator.create_view(f"reader/{name}", cluster="c1", op="union", inputs=[input_name])
         wait_until(lambda: {view.state for view in tenant.list_views()} == {"current"})
+        visible_inputs = [list(view.inputs) for view in tenant.list_views()]
+        assert visible_inputs == [[""], ["reader/a"], ["reader/table"]]
         operator.drop_collections("secret/table", "reader/table", force=True)
         assert [(view.state, view.cause) for view in tenant.list_views()] == [
             ("failed", None),

@@ -109,6 +109,12 @@ impl Session {
             let name = split_collection_name(&view.definition.output.name);
             name.is_ok_and(|(owner, _)| tenant.is_none_or(|tenant| owner == tenant))
         });
+        // An empty name keeps the positions of the other inputs.
+        let get_visible_name = |name: String| {
+            let is_visible =
+                caller.tenant().is_none() || caller.authorize_collection(&name).is_ok();
+            if is_visible { name } else { String::new() }
+        };
         let views = views.into_iter().map(
             |ViewStatus { definition: view, state, cause, current_replica_count, .. }| api::View {
                 current_replica_count: narrow_count(current_replica_count),
@@ -117,7 +123,7 @@ impl Session {
                 name: view.output.name,
                 cluster: view.cluster,
                 op: view.plan,
-                inputs: view.inputs.into_iter().map(|input| input.name).collect(),
+                inputs: view.inputs.into_iter().map(|it| get_visible_name(it.name)).collect(),
             },
         );
         Ok(api::ListViewsResponse { views: views.collect() })
