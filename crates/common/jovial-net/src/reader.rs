@@ -3,15 +3,22 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use jovial_proto::ResponseFrame;
 use jovial_types::schema::Converter;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
+use tokio::time::Instant;
 
+use crate::FrameSender;
 use crate::buffer_size::BufferSize;
 use crate::frame::{HEADER_BYTES, Header};
 use crate::stream::ReadHalf;
+
+/// Well below the least silence after which a client suspects its node.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Decodes frames. Its buffer grows with the bytes received, not with the length announced.
 ///
@@ -27,6 +34,10 @@ pub struct FrameReader {
     next_frame_index: u32,
     /// Set if the other side has an earlier version.
     upgrade: Option<&'static Converter>,
+    /// See [`Self::enable_progress_frames`].
+    progress_sender: Option<FrameSender>,
+    /// Set while a frame is incomplete.
+    next_progress_at: Option<Instant>,
 }
 
 impl FrameReader {
@@ -44,7 +55,15 @@ impl FrameReader {
             last_frame_bytes: 0,
             next_frame_index: 0,
             upgrade,
+            progress_sender: None,
+            next_progress_at: None,
         }
+    }
+
+    /// Sends [`ResponseFrame::create_progress`] through `sender` while one frame arrives slowly. The
+    /// client's pings wait behind that frame, so nothing else shows it that the node is alive.
+    pub fn enable_progress_frames(&mut self, sender: FrameSender) {
+        self.progress_sender = Some(sender);
     }
 
     /// Waits for the next frame. Cancelling the call loses nothing.
@@ -76,7 +95,7 @@ impl FrameReader {
         let Some(payload) = self.buffer.get(HEADER_BYTES..frame_bytes) else { return Ok(None) };
         let frame = decode(&header, payload, self.upgrade)?;
         self.next_frame_index = self.next_frame_index.wrapping_add(1);
-        self.last_frame_bytes = frame_bytes;
+        (self.last_frame_bytes, self.next_progress_at) = (frame_bytes, None);
         self.buffer.advance(self.last_frame_bytes);
         Ok(Some(frame))
     }
@@ -84,6 +103,9 @@ impl FrameReader {
     /// Waits for more bytes. Cancelling the call loses nothing.
     pub async fn fill_buffer(&mut self) -> io::Result<()> {
         self.free_empty_buffer(4 * self.read_size.get());
+        if self.progress_sender.is_some() && !self.buffer.is_empty() {
+            self.next_progress_at.get_or_insert_with(|| Instant::now() + PROGRESS_INTERVAL);
+        }
         let byte_count = poll_fn(|context| {
             self.buffer.reserve(self.read_size.get());
             let poll = pin!(self.stream.read_buf(&mut self.buffer)).poll(context);
@@ -97,7 +119,18 @@ impl FrameReader {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
         }
         self.read_size.record_use(byte_count);
+        self.report_progress();
         Ok(())
+    }
+
+    fn report_progress(&mut self) {
+        if let (Some(sender), Some(due_at)) = (&self.progress_sender, &mut self.next_progress_at)
+            && *due_at <= Instant::now()
+            && sender.queued_bytes() == 0
+        {
+            *due_at = Instant::now() + PROGRESS_INTERVAL;
+            let _ = sender.send(&ResponseFrame::create_progress());
+        }
     }
 
     fn free_empty_buffer(&mut self, min_capacity: usize) {
@@ -139,7 +172,6 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::FrameSender;
 
     #[tokio::test]
     async fn free_large_buffer_while_waiting_for_next_frame() {

@@ -61,6 +61,15 @@ impl ResponseFrame {
         Self { id, service_micros: 0, result }
     }
 
+    /// Returns the frame that a node sends while a request arrives slowly. It answers no request.
+    pub fn create_progress() -> Self {
+        Self::new(0, Ok(Response::Admin(admin::AdminResponse::Pong)))
+    }
+
+    pub fn is_progress(&self) -> bool {
+        self.id == 0 && self.result.is_ok()
+    }
+
     pub fn with_service_time(self, service_time: std::time::Duration) -> Self {
         Self { service_micros: service_time.as_micros().try_into().unwrap_or(u32::MAX), ..self }
     }

@@ -677,14 +677,23 @@ impl Shared {
         };
         loop {
             self.service_check_demand.notified().await;
-            let round_trip = self.state.lock().round_trips.get_minimum().unwrap_or_default();
+            let (round_trip, query_id) = {
+                let state = self.state.lock();
+                (state.round_trips.get_minimum().unwrap_or_default(), state.last_id + 1)
+            };
             let expected_at = Instant::now() + round_trip;
-            update_checks(&mut |checks| checks.record_start(expected_at));
+            update_checks(&mut |checks| checks.record_start(expected_at, query_id));
             let mut success = std::pin::pin!(self.repeat_service_query());
-            let late_at = expected_at + MIN_SERVICE_TIMEOUT;
-            if tokio::time::timeout_at(late_at, &mut success).await.is_err() {
+            let mut late_at = expected_at + MIN_SERVICE_TIMEOUT;
+            while tokio::time::timeout_at(late_at, &mut success).await.is_err() {
                 self.dialer.link_changed.notify_one();
-                success.await;
+                let mut postponed = None;
+                update_checks(&mut |checks| postponed = checks.get_next_late_time(Instant::now()));
+                let Some(postponed) = postponed else {
+                    success.await;
+                    break;
+                };
+                late_at = postponed;
             }
             let mut delay = Duration::ZERO;
             update_checks(&mut |checks| delay = checks.record_answer(Instant::now()));
@@ -758,8 +767,21 @@ impl Shared {
     }
 
     fn dispatch_frame(&self, frame: ResponseFrame, frame_bytes: usize) -> std::io::Result<()> {
-        let (ResponseFrame { id, service_micros, result }, mut state) = (frame, self.state.lock());
+        let mut state = self.state.lock();
         let State { session: Some(session), round_trips, .. } = &mut *state else { return Ok(()) };
+        if frame.is_progress() {
+            let now = Instant::now();
+            session.monitor.record_progress(now);
+            if session.service_checks.postpone_check(now) {
+                // Its answer shows that the check's query has arrived too.
+                session.monitor.request_ping(now);
+                self.monitor_changed.notify_one();
+            }
+            return Ok(());
+        }
+        let ResponseFrame { id, service_micros, result } = frame;
+        session.monitor.record_response();
+        session.service_checks.record_response(id);
         if let Some(Pending { responder, expectation, credit }) = session.requests.remove(&id) {
             session.prompt_count -= usize::from(expectation == Expectation::Prompt);
             if expectation == Expectation::Deferrable {

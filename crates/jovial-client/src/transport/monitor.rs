@@ -31,6 +31,8 @@ const MAX_PING_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOSE_DELAY: Duration = Duration::from_secs(3);
 /// A ping waits behind earlier requests, which are assumed to leave at 10 MB/s.
 const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
+/// The longest pause of a slow upload that counts as loss or jitter on the link.
+const MAX_UPLOAD_PAUSE: Duration = Duration::from_secs(1);
 /// A send queue of this size waits for the socket, so its progress shows that the node reads.
 const MIN_BACKLOG_BYTES: usize = 64 << 10;
 
@@ -122,9 +124,11 @@ pub struct Monitor {
     /// The latest input, progress of the send queue, or rise of the expectation.
     silent_since: Instant,
     last_input_at: Instant,
-    /// The bytes of the requests since `last_input_at`.
+    /// The bytes of the requests since the latest response.
     sent_bytes: usize,
     queued_bytes: usize,
+    /// The first and the latest progress frame of the latest slow upload.
+    upload: Option<(Instant, Instant)>,
     ping_sent_at: Option<Instant>,
     next_ping_at: Instant,
     pong_count: u32,
@@ -138,6 +142,7 @@ impl Monitor {
             last_input_at: now,
             sent_bytes: 0,
             queued_bytes: 0,
+            upload: None,
             ping_sent_at: None,
             next_ping_at: now,
             pong_count: 0,
@@ -172,8 +177,25 @@ impl Monitor {
 
     /// Returns whether the node was silent.
     pub fn record_input(&mut self, now: Instant) -> bool {
-        (self.silent_since, self.last_input_at, self.sent_bytes) = (now, now, 0);
+        (self.silent_since, self.last_input_at) = (now, now);
         self.overdue_at.take().is_some()
+    }
+
+    /// Records a frame other than a progress frame.
+    pub fn record_response(&mut self) {
+        self.sent_bytes = 0;
+    }
+
+    /// Records that the node is still receiving a request.
+    pub fn record_progress(&mut self, now: Instant) {
+        let current = self.upload.filter(|(_, latest_at)| now <= *latest_at + MAX_UPLOAD_PAUSE);
+        self.upload = Some((current.map_or(now, |(started_at, _)| started_at), now));
+    }
+
+    /// Returns until when a slow upload explains a silence: it may pause for as long as it has lasted.
+    fn get_upload_deadline(&self) -> Option<Instant> {
+        let (started_at, latest_at) = self.upload?;
+        Some(latest_at + (latest_at - started_at).min(MAX_UPLOAD_PAUSE))
     }
 
     /// Returns whether the ping counts as the periodic or a requested one. One that was due to silence
@@ -221,7 +243,8 @@ impl Monitor {
             let timeout = round_trips.get_minimum().unwrap_or_default()
                 + round_trips.delays.get_timeout()
                 + TRANSMISSION_TIME_PER_BYTE * byte_count;
-            let due_at = sent_at.max(self.silent_since) + timeout;
+            let silent_since = self.get_upload_deadline().unwrap_or(sent_at).max(self.silent_since);
+            let due_at = sent_at.max(silent_since) + timeout;
             if now < due_at {
                 return Action::WaitUntil(due_at);
             }
@@ -290,6 +313,30 @@ mod tests {
             actions,
             [(suspect_ms, Action::ReportSilence), (suspect_ms + 3000, Action::Close)]
         );
+    }
+
+    #[test]
+    fn suspect_node_that_stops_during_upload() {
+        for (upload_ms, expected_silence_ms) in [(10, 60), (500, 520), (5000, 1030)] {
+            let (mut now, round_trips) = (Instant::now(), RoundTrips::default());
+            let mut monitor = Monitor::new(now);
+            for _ in 0..upload_ms / 10 {
+                now += Duration::from_millis(10);
+                monitor.record_input(now);
+                monitor.record_progress(now);
+            }
+            let stopped_at = now;
+            // Only the silence causes a ping.
+            monitor.next_ping_at = now + MAX_PING_INTERVAL;
+            loop {
+                match monitor.poll(now, Expectation::Prompt, 0, &round_trips) {
+                    Action::WaitUntil(deadline) => now = deadline,
+                    Action::Ping => {}
+                    _ => break,
+                }
+            }
+            assert_eq!((now - stopped_at).as_millis(), expected_silence_ms);
+        }
     }
 
     #[test]

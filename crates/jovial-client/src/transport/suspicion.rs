@@ -153,6 +153,8 @@ pub struct ServiceChecks {
     history: DelayHistory,
     /// When the pending check would have been answered without any delay.
     expected_at: Option<Instant>,
+    /// The request id of the pending check's query, until a response shows that it has arrived.
+    unconfirmed_id: Option<u64>,
     answered_at: Option<Instant>,
     /// Those of the latest two checks, the latest first. One slow answer may be from a stall that has ended.
     delays: [Duration; 2],
@@ -165,6 +167,7 @@ impl Default for ServiceChecks {
         Self {
             history: DelayHistory::new(MIN_SERVICE_TIMEOUT, MAX_SERVICE_TIMEOUT),
             expected_at: None,
+            unconfirmed_id: None,
             answered_at: None,
             delays: [Duration::ZERO; 2],
             slow_since: None,
@@ -173,8 +176,25 @@ impl Default for ServiceChecks {
 }
 
 impl ServiceChecks {
-    pub fn record_start(&mut self, expected_at: Instant) {
-        self.expected_at = Some(expected_at);
+    pub fn record_start(&mut self, expected_at: Instant, query_id: u64) {
+        (self.expected_at, self.unconfirmed_id) = (Some(expected_at), Some(query_id));
+    }
+
+    /// A node reads requests in the order of their ids.
+    pub fn record_response(&mut self, id: u64) {
+        self.unconfirmed_id.take_if(|query_id| *query_id <= id);
+    }
+
+    /// Restarts the pending check's delay if its query may be waiting behind a slow upload, which says
+    /// nothing about the node. Returns whether it did.
+    pub fn postpone_check(&mut self, now: Instant) -> bool {
+        let expected_at = self.expected_at.as_mut().filter(|_| self.unconfirmed_id.is_some());
+        expected_at.map(|expected_at| *expected_at = now.max(*expected_at)).is_some()
+    }
+
+    /// Returns when the pending check becomes late, unless it is late at `now`.
+    pub fn get_next_late_time(&self, now: Instant) -> Option<Instant> {
+        self.expected_at.map(|at| at + MIN_SERVICE_TIMEOUT).filter(|late_at| *late_at > now)
     }
 
     pub fn is_pending(&self) -> bool {
@@ -225,7 +245,7 @@ mod tests {
     fn build_checks(now: Instant, delays_ms: &[u64]) -> ServiceChecks {
         let mut checks = ServiceChecks::default();
         for delay_ms in delays_ms {
-            checks.record_start(now - millis(*delay_ms));
+            checks.record_start(now - millis(*delay_ms), 1);
             checks.record_answer(now);
         }
         checks
@@ -260,12 +280,12 @@ mod tests {
     fn report_outage_until_another_node_answers() {
         let started_at = Instant::now();
         let mut nodes = [build_checks(started_at, &[0]), build_checks(started_at, &[0])];
-        nodes[0].record_start(started_at);
+        nodes[0].record_start(started_at, 1);
         let now = started_at + millis(200);
         let comparison = compare_checks(now, &nodes);
         assert_eq!(comparison.suspicions, [Suspicion::None; 2]);
         assert!(comparison.is_outage && comparison.requests.contains(&(1, ProbeKind::Service)));
-        nodes[1].record_start(now);
+        nodes[1].record_start(now, 1);
         nodes[1].record_answer(now);
         let comparison = compare_checks(now, &nodes);
         assert_eq!(comparison.suspicions, [Suspicion::Slow, Suspicion::None]);

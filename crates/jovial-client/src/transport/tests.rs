@@ -17,7 +17,7 @@ use jovial_types::{
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::io::DuplexStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -43,9 +43,38 @@ struct MockGateways {
     freezes: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     /// If set, every answer of every node is delayed by a random time up to this.
     max_queue_delay: Arc<Mutex<Duration>>,
+    /// If set, what the client sends on all its connections passes at this rate together.
+    uplink: Option<Arc<Uplink>>,
     dial_count: Arc<AtomicUsize>,
     /// That of the client's random choices.
     seed: u64,
+}
+
+#[derive(Debug)]
+struct Uplink {
+    bytes_per_sec: f64,
+    /// Locked while a packet passes.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Uplink {
+    /// Returns the node's end. `stream` buffers a whole backlog, as a socket does.
+    fn limit_stream(self: Arc<Self>, stream: DuplexStream) -> DuplexStream {
+        let (near_end, node_end) = tokio::io::duplex(1 << 20);
+        let (mut requests, mut to_client) = tokio::io::split(stream);
+        let (mut responses, mut to_node) = tokio::io::split(near_end);
+        tokio::spawn(async move { tokio::io::copy(&mut responses, &mut to_client).await });
+        tokio::spawn(async move {
+            let mut packet = [0; 4096];
+            while let Ok(byte_count @ 1..) = requests.read(&mut packet).await {
+                let _turn = self.turn.lock().await;
+                let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_sec);
+                tokio::time::sleep(duration).await;
+                let _ = to_node.write_all(&packet[..byte_count]).await;
+            }
+        });
+        node_end
+    }
 }
 
 impl MockGateways {
@@ -77,6 +106,7 @@ impl MockGateways {
         let incoming = jovial_net::accept(stream, &Security::plaintext()).await.ok()?;
         let connection = incoming.welcome(Welcome { cluster_id: Some(0), node: Some(node) }).await;
         let (mut reader, sender) = connection.ok()?.split(MAX_FRAME_BYTES);
+        reader.enable_progress_frames(sender.clone());
         loop {
             let RequestFrame { id, timeout_ms, request } = reader.receive().await.ok()?;
             self.wait_while_frozen(node).await;
@@ -115,7 +145,10 @@ impl MockGateways {
 impl Connector for MockGateways {
     fn open_transport<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Transport>> {
         let node = build_topology().find_node(address).unwrap().id;
-        let (client_end, node_end) = tokio::io::duplex(1 << 20);
+        let (client_end, mut node_end) = tokio::io::duplex(4 << 20);
+        if let Some(uplink) = self.uplink.clone() {
+            node_end = uplink.limit_stream(node_end);
+        }
         tokio::spawn(self.clone().serve_connection(node, node_end));
         Box::pin(std::future::ready(Ok(client_end.into())))
     }
@@ -299,5 +332,31 @@ async fn check_service_for_late_advance_only_after_its_deferral() {
             gateway.link.get_status().probes.unwrap()[ProbeKind::Service as usize].is_pending
         });
         assert_eq!(is_checking, expected, "latency_millis={latency_millis}");
+    }
+}
+
+async fn connect_over_uplink(bytes_per_sec: f64) -> (MockGateways, Arc<Router>) {
+    let uplink = Some(Arc::new(Uplink { bytes_per_sec, turn: Default::default() }));
+    let gateways =
+        MockGateways { stalled_node: Arc::new(NodeId(0).into()), uplink, ..Default::default() };
+    let router = gateways.connect_router().await;
+    (gateways, router)
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_each_request_once_over_narrow_uplink() {
+    for (bytes_per_sec, value_bytes, commit_count) in
+        [(1.5e6, 3_500_000, 1), (250e3, 1_000_000, 1), (500e3, 48_000, 32)]
+    {
+        let (gateways, router) = connect_over_uplink(bytes_per_sec).await;
+        let call =
+            Call::new(GroupId(2), Effect::Sequenced, Instant::now() + Duration::from_secs(10));
+        let commit =
+            async |_| router.call(call, &mut build_commit(value_bytes), |_| {}).await.is_ok();
+        let results = join_all((0..commit_count).map(commit)).await;
+        assert_eq!(results, vec![true; commit_count], "value_bytes={value_bytes}");
+        // A copy may still be on its way.
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert_eq!(gateways.timeouts_ms.lock().len(), commit_count, "value_bytes={value_bytes}");
     }
 }

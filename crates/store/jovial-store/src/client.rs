@@ -65,8 +65,9 @@ pub async fn serve_client(
         return;
     }
     let version = connection.remote().version.clone();
-    let (reader, sender) =
+    let (mut reader, sender) =
         connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
+    reader.enable_progress_frames(sender.clone());
     node.client_limits.responses.add_connection(id, sender.clone());
     let client = ClientHandle {
         limits: node.client_limits.clone(),

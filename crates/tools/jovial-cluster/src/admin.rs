@@ -49,8 +49,13 @@ impl AdminClient {
             let (connection, _) = jovial_net::connect(dialled, &self.security, &hello).await?;
             let (mut reader, sender) = connection.split(usize::MAX);
             sender.send(&RequestFrame::new(1, request)).map_err(|error| fail(error.to_string()))?;
-            let frame = reader.receive::<ResponseFrame>().await;
-            Ok(frame.map_err(|error| fail(error.to_string()))?.result)
+            loop {
+                let frame = reader.receive::<ResponseFrame>().await;
+                let frame = frame.map_err(|error| fail(error.to_string()))?;
+                if !frame.is_progress() {
+                    return Ok(frame.result);
+                }
+            }
         };
         let result = tokio::time::timeout(self.timeout, exchange).await;
         result.map_err(|_| fail(format!("timeout={:?}", self.timeout)))?
