@@ -22,6 +22,17 @@ const PULL_TIMEOUT: Duration = Duration::from_millis(300);
 const FREEZE_PULL_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long an import copies its snapshot before it lets a waiting one run.
 const TIME_SLICE: Duration = Duration::from_secs(1);
+/// A call that names many moving collections is refused while any one of them is frozen or has just
+/// moved. So a partition with more imports than this starts none for `BULK_PAUSE` of each `BULK_PERIOD`.
+const MAX_UNPAUSED_IMPORTS: usize = 256;
+const BULK_PERIOD: Duration = Duration::from_secs(3);
+const BULK_PAUSE: Duration = Duration::from_secs(1);
+
+/// Returns the rest of the current pause. Pauses follow the timeline, so those of all partitions coincide.
+fn get_remaining_pause(import_count: usize, present: Timestamp) -> Option<Duration> {
+    let phase = Duration::from_micros(present.0 % BULK_PERIOD.as_micros() as u64);
+    (import_count > MAX_UNPAUSED_IMPORTS && phase < BULK_PAUSE).then(|| BULK_PAUSE - phase)
+}
 
 #[derive(Debug)]
 struct ActiveImport {
@@ -65,7 +76,10 @@ impl Imports {
             let import = imports.get(collection).filter(|_| !partition.is_frozen(*collection));
             import.is_some_and(|it| it.progress.is_caught_up || !active.should_yield(now, it))
         });
-        self.activate_imports(now, partition);
+        let pause = get_remaining_pause(imports.len(), context.current_timestamp);
+        if pause.is_none() {
+            self.activate_imports(now, partition);
+        }
         for (collection, active) in &mut self.active {
             let Import { move_id, origin, progress, .. } = &imports[collection];
             let requested = (*move_id, progress.page_count);
@@ -79,7 +93,7 @@ impl Imports {
                 context.outbox.send(Outgoing::Request(*origin, request));
             }
         }
-        self.active.values().map(|active| active.retry_at).min()
+        self.active.values().map(|active| active.retry_at).chain(pause.map(|it| now + it)).min()
     }
 
     /// Fills the free slots in round-robin order, among the origins and then within each.
