@@ -73,10 +73,6 @@ def test_read_backfill_of_new_source_after_vouch(cluster, is_control):
     assert read.require_success(unless="compacted").is_ok
 
 
-@pytest.mark.known_issue(
-    "a controller waits without a bound to hand over to a standby, unless load has ended its lease",
-    strict=False,
-)
 def test_stop_controller_while_store_is_down(cluster, is_control):
     """After SIGTERM it acts for up to one lease of 10 s (docs/views.md)."""
     cluster.start_store()

@@ -29,9 +29,6 @@ def add_proxies(link):
     return [link.add_proxy(index) for index in range(3)]
 
 
-@pytest.mark.known_issue(
-    "a client repeats a request that is still in its uplink, depending on timers", strict=False
-)
 def test_send_transaction_once_over_narrow_uplink(cluster, is_control):
     start_store_with_tables(cluster)
     link = Link(cluster, bytes_per_sec=None if is_control else 1_500_000)
@@ -42,10 +39,6 @@ def test_send_transaction_once_over_narrow_uplink(cluster, is_control):
         commit.require_success()
 
 
-@pytest.mark.known_issue(
-    "an upsert's locks last 250 ms, however long its attempts take; it may meet no insert",
-    strict=False,
-)
 def test_commit_slow_upsert_beside_inserts(cluster, is_control):
     """A delay makes each attempt as slow as one of 200,000 keys, at a fraction of the CPU time."""
     start_store_with_tables(cluster)
@@ -66,9 +59,6 @@ def test_commit_slow_upsert_beside_inserts(cluster, is_control):
         commit.require_success()
 
 
-@pytest.mark.known_issue(
-    "a stream sleeps for the whole retry-after, if its refusal precedes the raise", strict=False
-)
 def test_resume_stream_when_write_rate_is_raised(cluster, is_control):
     start_store_with_tables(cluster)
     submit_writes = cluster.start_commit_stream("--timeout", "60s")
@@ -89,10 +79,6 @@ def test_resume_stream_when_write_rate_is_raised(cluster, is_control):
     assert poll_until(lambda: cluster.count_stream_commits() == 3, 15), cluster.read_log("stream")
 
 
-@pytest.mark.known_issue(
-    "a truncation's hold and its read each take a whole timeout, unless the lease ends first",
-    strict=False,
-)
 def test_end_truncation_by_its_timeout(cluster, is_control):
     timeout_secs = 8
     start_store_with_tables(cluster)
@@ -104,10 +90,6 @@ def test_end_truncation_by_its_timeout(cluster, is_control):
     assert commit.duration_secs < 1.75 * timeout_secs, commit
 
 
-@pytest.mark.known_issue(
-    "a precondition cannot be checked after 512 KiB of writes to any keys, if the load keeps up",
-    strict=False,
-)
 def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
     start_store_with_tables(cluster)
     cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=15)
@@ -155,9 +137,6 @@ def test_serve_wide_calls_during_bulk_move(cluster, is_control):
             assert [call for call in calls if not call.is_ok] == []
 
 
-@pytest.mark.known_issue(
-    "a commit reads its old rows twice at one timestamp without a hold: a race", strict=False
-)
 def test_commit_conditional_upserts_without_retention(cluster, is_control):
     cluster.start_store()
     cluster.start_session()

@@ -104,7 +104,6 @@ def test_stop_plan_whose_own_condition_keeps_failing(client: jovial.Client, tabl
     assert len(snapshots) == 2
 
 
-@pytest.mark.xfail(raises=jovial.InvalidError, strict=True, reason="no precondition is left")
 def test_upsert_several_tables_in_plan_with_most_targets(client: jovial.Client, table: str) -> None:
     names = [f"{table}-{index}" for index in range(5)]
     client.create_collections(*names)

@@ -382,8 +382,9 @@ impl Client {
         &self,
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
+        let mut deadline = self.get_deadline();
         if names.len() >= PRELOAD_BATCH_SIZE {
-            self.preload_names(names).await;
+            self.preload_names(names, &mut deadline).await?;
         }
         let mut resolved: Vec<_> =
             names.iter().map(|name| self.shared.names.get(name.as_ref())).collect();
@@ -393,9 +394,8 @@ impl Client {
                 indexes.iter().map(|index| names[*index].as_ref().to_owned()).collect();
             batch.iter().try_for_each(|name| split_collection_name(name).map(drop))?;
             let cache_version = self.shared.names.get_version();
-            let entries = self
-                .query_entries(CatalogRequest::ResolveNames(batch), self.get_deadline())
-                .await?;
+            let entries = self.query_entries(CatalogRequest::ResolveNames(batch), deadline).await?;
+            deadline = self.get_deadline();
             for (index, entry) in indexes.iter().zip(entries) {
                 resolved[*index] =
                     entry.map(|entry| self.shared.names.adopt(&entry, cache_version));
@@ -415,17 +415,20 @@ impl Client {
         &self,
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
-        let collections = self.resolve_collections(names).await?;
-        match self.describe_collections(&collections).await {
-            Ok(descriptions) if !descriptions.iter().any(|entry| entry.is_dropped) => {
-                Ok(collections)
+        let call = async {
+            let collections = self.resolve_collections(names).await?;
+            match self.describe_collections(&collections).await {
+                Ok(descriptions) if !descriptions.iter().any(|entry| entry.is_dropped) => {
+                    Ok(collections)
+                }
+                Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+                _ => {
+                    collections.iter().for_each(|collection| self.shared.names.evict(collection));
+                    self.resolve_collections(names).await
+                }
             }
-            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => {
-                collections.iter().for_each(|collection| self.shared.names.evict(collection));
-                self.resolve_collections(names).await
-            }
-        }
+        };
+        self.limit_call(call).await
     }
 
     /// Resolves each of `names` to a dropped collection that is still held at `timestamp`: the one that
@@ -542,41 +545,50 @@ impl Client {
 
     /// Fills the name cache from the copies of the catalog on all nodes, so that a fleet that starts
     /// together does not queue at the catalog's leader. A copy is used only if it has every change
-    /// that preceded the call. What this misses is left to that leader.
-    async fn preload_names(&self, names: &[impl AsRef<str> + Sync]) {
-        let deadline = self.get_deadline();
+    /// that preceded the call. What this misses is left to that leader. Each answered batch restarts
+    /// `deadline`.
+    async fn preload_names(
+        &self,
+        names: &[impl AsRef<str> + Sync],
+        deadline: &mut Instant,
+    ) -> Result<()> {
         let missing =
             names.iter().map(AsRef::as_ref).filter(|name| self.shared.names.get(name).is_none());
         let missing: Vec<_> = missing.collect();
         if missing.len() < PRELOAD_BATCH_SIZE {
-            return;
+            return Ok(());
         }
         let cache_version = self.shared.names.get_version();
-        let Ok(ControlResponse::Collections { version, .. }) =
-            self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await
-        else {
-            return;
-        };
+        let version =
+            match self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), *deadline).await {
+                Ok(ControlResponse::Collections { version, .. }) => version,
+                Err(error) if Instant::now() >= *deadline => return Err(error),
+                _ => return Ok(()),
+            };
         for batch in missing.chunks(PRELOAD_BATCH_SIZE) {
             let topology = self.router().get_topology();
             let Some(group) =
                 crate::random::with_generator(|generator| topology.partitions().choose(generator))
                     .map(|placement| placement.group)
             else {
-                return;
+                break;
             };
             let request =
                 DataRequest::ResolveNames(batch.iter().map(|name| (*name).to_owned()).collect());
-            let call = Call::new(group, Effect::Query, self.get_deadline());
+            // The leader gets the other half of the time.
+            let call =
+                Call::new(group, Effect::Query, *deadline - (*deadline - Instant::now()) / 2);
             let Ok(DataResponse::Entries { catalog_version, entries }) =
                 self.call_data(call, request).await
             else {
-                return;
+                break;
             };
+            *deadline = self.get_deadline();
             for entry in entries.iter().flatten().filter(|_| catalog_version >= version) {
                 self.shared.names.adopt(entry, cache_version);
             }
         }
+        Ok(())
     }
 
     async fn query_entries(

@@ -186,6 +186,19 @@ impl Client {
         Self::get_scope_deadline().map_or(deadline, |limit| limit.min(deadline))
     }
 
+    /// Runs the steps of one public call, which share its timeout.
+    pub(crate) fn limit_call<F: Future>(
+        &self,
+        call: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        Self::run_with_deadline(self.get_deadline(), call)
+    }
+
+    /// Adds the time since `started_at`, whose steps had timeouts of their own, to the `deadline` of a call.
+    pub(crate) fn extend_deadline(&self, deadline: &mut Instant, started_at: Instant) {
+        *deadline = self.get_deadline().min(*deadline + started_at.elapsed()).max(*deadline);
+    }
+
     pub(crate) fn spawn_cleanup(&self, cleanup: impl Future<Output = ()> + Send + 'static) {
         self.shared.cleanups.spawn_on(cleanup, self.router().runtime());
     }

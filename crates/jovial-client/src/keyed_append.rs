@@ -7,9 +7,10 @@ use std::ops::Range;
 use jovial_proto::read::{QueryOptions, ReadTime};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{Error, ErrorKind, Result, Timestamp};
+use tokio::time::Instant;
 
 use crate::staging::RowBuffer;
-use crate::{AppendError, ReadTarget, WriteHandle};
+use crate::{AppendError, Client, ReadTarget, WriteHandle};
 
 /// The value that a key has from each timestamp on.
 type Versions = BTreeMap<Timestamp, Option<Vec<u8>>>;
@@ -36,12 +37,14 @@ impl KeyedUpdates {
         values.for_each(|value| *value = None);
     }
 
-    /// Adds the updates of an append from `uppers.start` to `uppers.end` to `rows`.
+    /// Adds the updates of an append from `uppers.start` to `uppers.end` to `rows`. The time from the first
+    /// page of old rows on is added to `deadline`.
     pub async fn write_rows(
         &self,
         handle: &WriteHandle,
         uppers: &Range<Timestamp>,
         rows: &mut RowBuffer,
+        deadline: &mut Instant,
     ) -> Result<(), AppendError> {
         // The store sees no timestamp of a delete that finds nothing.
         let mut timestamps = self.keys.values().flat_map(Versions::keys).chain(&self.truncations);
@@ -53,13 +56,14 @@ impl KeyedUpdates {
         }
         // A read above the upper would wait.
         if uppers.start > handle.upper() {
-            handle.check_upper(uppers.start).await?;
+            Client::run_with_deadline(*deadline, handle.check_upper(uppers.start)).await?;
         }
         if uppers.start > Timestamp::MIN
-            && let Err(error) = self.retract_old_rows(handle, uppers.start.previous(), rows).await
+            && let Err(error) =
+                self.retract_old_rows(handle, uppers.start.previous(), rows, deadline).await
         {
             if error.kind == ErrorKind::Compacted {
-                handle.check_upper(uppers.start).await?;
+                Client::run_with_deadline(*deadline, handle.check_upper(uppers.start)).await?;
             }
             return Err(error.into());
         }
@@ -89,11 +93,13 @@ impl KeyedUpdates {
         handle: &WriteHandle,
         timestamp: Timestamp,
         rows: &mut RowBuffer,
+        deadline: &mut Instant,
     ) -> Result<()> {
         let client = rows.lease().client().clone();
         // The append fails unless `timestamp` precedes the upper of the writer's own history.
         let sources = std::slice::from_ref(handle.source());
-        let source = &client.attach_history_versions(sources, timestamp).await?[0];
+        let attach = client.attach_history_versions(sources, timestamp);
+        let source = &Client::run_with_deadline(*deadline, attach).await?[0];
         // Later contents are the sum of all stored updates, those below a gap too.
         let options =
             QueryOptions { can_read_gaps: true, can_split_counts: true, ..QueryOptions::default() };
@@ -101,8 +107,12 @@ impl KeyedUpdates {
             true => Vec::from_iter(self.keys.keys().map(|key| ReadTarget::key(source, key))),
             false => vec![ReadTarget::all(source)],
         };
+        let mut first_page_at = None;
         for targets in targets.chunks(MAX_TRANSACTION_COLLECTIONS) {
-            let mut scan = client.scan_with(targets, ReadTime::At(timestamp), options).await?;
+            let start_scan = client.scan_with(targets, ReadTime::At(timestamp), options);
+            let page_deadline = first_page_at.map_or(*deadline, |_| client.get_deadline());
+            let mut scan = Client::run_with_deadline(page_deadline, start_scan).await?;
+            first_page_at.get_or_insert_with(Instant::now);
             while let Some(chunk) = scan.next_chunk().await? {
                 for row in chunk.rows.iter() {
                     let changed_at = self.find_next_change(row.key, Timestamp::MIN);
@@ -110,6 +120,9 @@ impl KeyedUpdates {
                 }
                 rows.stage().await?;
             }
+        }
+        if let Some(started_at) = first_page_at {
+            client.extend_deadline(deadline, started_at);
         }
         Ok(())
     }

@@ -151,35 +151,38 @@ impl Lease {
         collections: &[Collection],
         time: ReadTime,
     ) -> Result<(Timestamp, ReadHold)> {
-        let deadline = self.client().get_deadline();
-        let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
-        if !matches!(time, ReadTime::At(_)) {
-            collections.iter().for_each(Collection::mark_observed);
-        }
-        // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
-        let mut _lower_hold = None;
-        loop {
-            match self.hold_all_at(collections, timestamp, HoldMode::Exact).await {
-                Err(error)
-                    if error.kind == ErrorKind::Compacted
-                        && !matches!(time, ReadTime::At(_))
-                        && Instant::now() < deadline => {}
-                result => {
-                    let hold = result?;
-                    if let ReadTime::At(_) = time {
-                        let positions =
-                            Vec::from_iter(collections.iter().map(|it| (it, timestamp)));
-                        Box::pin(self.client().check_positions(&positions)).await?;
-                    } else {
-                        Box::pin(self.client().record_held_position(collections, timestamp))
-                            .await?;
-                    }
-                    return Ok((timestamp, hold));
-                }
+        let call = async {
+            let deadline = self.client().get_deadline();
+            let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
+            if !matches!(time, ReadTime::At(_)) {
+                collections.iter().for_each(Collection::mark_observed);
             }
-            let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
-            (timestamp, _lower_hold) = (readable_timestamp, Some(hold));
-        }
+            // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
+            let mut _lower_hold = None;
+            loop {
+                match self.hold_all_at(collections, timestamp, HoldMode::Exact).await {
+                    Err(error)
+                        if error.kind == ErrorKind::Compacted
+                            && !matches!(time, ReadTime::At(_))
+                            && Instant::now() < deadline => {}
+                    result => {
+                        let hold = result?;
+                        if let ReadTime::At(_) = time {
+                            let positions =
+                                Vec::from_iter(collections.iter().map(|it| (it, timestamp)));
+                            Box::pin(self.client().check_positions(&positions)).await?;
+                        } else {
+                            Box::pin(self.client().record_held_position(collections, timestamp))
+                                .await?;
+                        }
+                        return Ok((timestamp, hold));
+                    }
+                }
+                let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
+                (timestamp, _lower_hold) = (readable_timestamp, Some(hold));
+            }
+        };
+        self.client().limit_call(call).await
     }
 
     /// Holds `collections` at the first timestamp from `timestamp` on that none of them has
@@ -282,6 +285,14 @@ impl ReadHold {
     /// it fails with `Invalid`. A lower hold lets a source's writer skip the timestamp, so `Exact`
     /// then waits for the source to pass it.
     pub async fn add(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
+        self.0.lease.client().limit_call(self.check_and_acquire(sinces, mode)).await
+    }
+
+    async fn check_and_acquire(
+        &self,
+        sinces: &[(Collection, Timestamp)],
+        mode: HoldMode,
+    ) -> Result<()> {
         let positions =
             Vec::from_iter(sinces.iter().map(|(collection, since)| (collection, *since)));
         let client = self.0.lease.client();

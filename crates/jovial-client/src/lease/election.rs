@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jovial_proto::control::{
     self, AuthorityRequest, CampaignState, ControlRequest, ControlResponse, validate_name,
 };
-use jovial_types::{Epoch, Result};
+use jovial_types::{Epoch, Error, ErrorKind, Result};
 
 use super::{Lease, LeaseState, Ownership};
 use crate::backoff::Backoff;
@@ -137,12 +137,22 @@ impl Leadership {
 
     /// Stops renewing the epoch, and returns when it is fenced, about one lease duration later.
     /// The leader can act until then and its successor acts from then, so there is no gap.
+    ///
+    /// Fails with `Indeterminate` if the store has not confirmed the end within the timeout after that.
     pub async fn hand_over(&self) -> Result<()> {
         if let Some((parent, campaign)) = &self.lease.owner.parent {
             parent.resign_in_background(*campaign);
         }
-        self.lease.owner.heartbeat.reset_watchdog_during(self.wait_until_ended()).await;
-        Ok(())
+        let heartbeat = &self.lease.owner.heartbeat;
+        let deadline = self.client.get_deadline() + heartbeat.lease_duration();
+        let end = tokio::time::timeout_at(deadline, self.wait_until_ended());
+        heartbeat.reset_watchdog_during(end).await.map_err(|_| {
+            let (role, epoch) = (&self.role, self.epoch);
+            let message = format!(
+                "timed out: the store has not confirmed the end of the epoch: role={role:?}, epoch={epoch}"
+            );
+            Error::new(ErrorKind::Indeterminate, message)
+        })
     }
 }
 

@@ -131,6 +131,10 @@ impl Heartbeat {
         self.lane.0.runtime()
     }
 
+    pub fn lease_duration(&self) -> Duration {
+        self.duration
+    }
+
     /// Starts to renew the lease of `grant`, which was requested at `sent_at`.
     pub fn start(
         client: &Client,

@@ -215,7 +215,8 @@ impl Client {
         let deadline = self.get_deadline();
         let mut choice_count = 1;
         loop {
-            match self.start_scan(targets, None, time, options, false, deadline).await {
+            let scan = self.start_scan(targets, None, time, options, false, deadline);
+            match Self::run_with_deadline(deadline, scan).await {
                 Err(error)
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
@@ -258,8 +259,8 @@ impl Client {
                 "the updates end before they start: after={after}, timestamp={timestamp}"
             )));
         }
-        let scan =
-            self.start_scan(targets, Some(after), time, options, false, self.get_deadline()).await;
+        let scan = self.start_scan(targets, Some(after), time, options, false, self.get_deadline());
+        let scan = self.limit_call(scan).await;
         scan.map_err(|error| self.interpret_read_error(error, targets))
     }
 

@@ -1,15 +1,48 @@
 //! Fits any number of key ranges into the preconditions of a commit, or into a reservation.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
-use jovial_types::KeyRange;
-use jovial_types::limits::{MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES};
+use jovial_types::limits::{
+    MAX_COMMIT_PRECONDITIONS, MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
+};
+use jovial_types::{KeyRange, Timestamp};
 
+use super::Transaction;
 use crate::ReadTarget;
 
 /// The most bytes of the bounds of one cover. A request has room beside its rows for that of a read, that
 /// of the changes by key, and as much again for the rest.
 const MAX_BOUND_BYTES: usize = (MAX_FRAME_BYTES - MAX_REQUEST_ROW_BYTES) / 3;
+
+/// A table with this few preconditions keeps them exact, as that of idempotency keys must.
+const MAX_UNMERGED_PER_TABLE: usize = MAX_COMMIT_PRECONDITIONS - MAX_PRECONDITIONS;
+
+impl Transaction {
+    /// Returns whether the caller's preconditions leave no room for those of the changes by key.
+    pub(super) fn must_merge_preconditions(&self) -> bool {
+        self.preconditions.len() + self.keyed.guards().len() > MAX_COMMIT_PRECONDITIONS
+    }
+
+    /// Returns preconditions that imply the caller's, and fit beside those of the changes by key.
+    pub(super) fn list_sent_preconditions(&self) -> Cow<'_, [(ReadTarget, Timestamp)]> {
+        if !self.must_merge_preconditions() {
+            return Cow::Borrowed(&self.preconditions);
+        }
+        let mut tables = BTreeMap::new();
+        for (target, timestamp) in &self.preconditions {
+            let (count, oldest) = tables.entry(target.collection.id()).or_insert((0, *timestamp));
+            (*count, *oldest) = (*count + 1, *timestamp.min(oldest));
+        }
+        let is_exact = |it: &ReadTarget| tables[&it.collection.id()].0 <= MAX_UNMERGED_PER_TABLE;
+        let (mut sent, merged): (Vec<_>, Vec<_>) =
+            self.preconditions.iter().cloned().partition(|(target, _)| is_exact(target));
+        let merged = Vec::from_iter(merged.into_iter().map(|(target, _)| target));
+        let cover = cover_targets(&merged, sent.len() + self.keyed.guards().len());
+        sent.extend(cover.iter().map(|it| (it.clone(), tables[&it.collection.id()].1)));
+        sent.into()
+    }
+}
 
 fn count_bound_bytes(targets: &[ReadTarget]) -> usize {
     let ranges = targets.iter().map(|target| &target.range);

@@ -131,19 +131,22 @@ impl Lease {
     /// Returns another handle of `generation`, which fences nobody. Fails with `Conflict` unless that
     /// is the current generation of `source`, and is [shared](WriteHandle::share).
     pub async fn join_writer(&self, source: &Collection, generation: u64) -> Result<WriteHandle> {
-        self.client().check_kind(source, CollectionKind::Source).await?;
-        source.mark_observed();
-        // The store would take the request of the opener's own lease for that of `share`.
-        let sources = std::slice::from_ref(source);
-        if !self.client().describe_live_collections(sources).await?[0].is_writer_shared {
-            let message =
-                format!("the write handle of {source} is not shared: generation={generation}");
-            return Err(Error::new(ErrorKind::Conflict, message));
-        }
-        let upper = self.share_generation(source, generation).await?;
-        let handle = WriteHandle::new(self, source, generation, upper);
-        handle.state.lock().is_shared = true;
-        Ok(handle)
+        let call = async {
+            self.client().check_kind(source, CollectionKind::Source).await?;
+            source.mark_observed();
+            // The store would take the request of the opener's own lease for that of `share`.
+            let sources = std::slice::from_ref(source);
+            if !self.client().describe_live_collections(sources).await?[0].is_writer_shared {
+                let message =
+                    format!("the write handle of {source} is not shared: generation={generation}");
+                return Err(Error::new(ErrorKind::Conflict, message));
+            }
+            let upper = self.share_generation(source, generation).await?;
+            let handle = WriteHandle::new(self, source, generation, upper);
+            handle.state.lock().is_shared = true;
+            Ok(handle)
+        };
+        self.client().limit_call(call).await
     }
 
     /// Returns the upper of `source`.
@@ -484,6 +487,8 @@ impl AppendBatch<'_> {
         expected_upper: Timestamp,
         new_upper: Timestamp,
     ) -> Result<(), AppendError> {
+        let client = self.handle.lease.client();
+        let mut deadline = client.get_deadline();
         if !self.keyed.is_empty() {
             self.rows.stage().await?;
             if !self.rows.is_empty() {
@@ -491,7 +496,8 @@ impl AppendBatch<'_> {
                 return Err(Error::invalid(message).into());
             }
             let uppers = expected_upper..new_upper;
-            Box::pin(self.keyed.write_rows(self.handle, &uppers, &mut self.rows)).await?;
+            Box::pin(self.keyed.write_rows(self.handle, &uppers, &mut self.rows, &mut deadline))
+                .await?;
         }
         let readable_from = self.readable_from;
         let mut append = Append { expected_upper, new_upper, readable_from, ..Append::default() };
@@ -505,9 +511,15 @@ impl AppendBatch<'_> {
                 append.updates.push((write.timestamp, write.rows));
             }
         }
-        while let Err(error) = self.handle.send_append(append.clone()).await {
+        if !append.staged_updates.is_empty() {
+            deadline = client.get_deadline();
+        }
+        while let Err(error) =
+            Client::run_with_deadline(deadline, self.handle.send_append(append.clone())).await
+        {
             let AppendError::Other(error) = error else { return Err(error) };
             self.rows.wait_to_retry(error).await?;
+            deadline = client.get_deadline();
         }
         self.rows.mark_committed();
         Ok(())

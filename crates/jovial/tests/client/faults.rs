@@ -132,3 +132,39 @@ async fn give_up_dropped_leadership_and_lease_while_their_holds_cannot_be_releas
     within_timeout(async { while has_lease(&watch.next_membership().await.unwrap().members) {} })
         .await;
 }
+
+#[tokio::test]
+async fn give_all_steps_of_a_call_one_timeout() {
+    const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+    let mut fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/t").await;
+    let lease = &fixture.lease.with_timeout(CALL_TIMEOUT);
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGKILL));
+    let names = Vec::from_iter((0..1000).map(|index| format!("a/t{index}")));
+    let (mut truncation, mut upserts) = (lease.begin_transaction(), lease.begin_transaction());
+    truncation.truncate(table);
+    (0..5000u32).for_each(|key| upserts.upsert(table, &key.to_be_bytes(), b""));
+
+    let started_at = Instant::now();
+    let results = tokio::join!(
+        truncation.commit(),
+        upserts.commit(),
+        lease.client().resolve_collections(&names)
+    );
+    assert!(started_at.elapsed() < 2 * CALL_TIMEOUT, "elapsed={:?}", started_at.elapsed());
+    assert_error_kind(results.0, ErrorKind::Unavailable);
+    assert_error_kind(results.1, ErrorKind::Unavailable);
+    assert_error_kind(results.2, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn end_handover_that_the_store_cannot_confirm() {
+    let mut fixture = Fixture::start().await;
+    let mut options = LeaseOptions::new(OwnerKind::Controller, "leader");
+    options.duration = Duration::from_secs(3);
+    let lease = fixture.client.open_lease(options).await.unwrap();
+    let leadership = lease.open_election("role").campaign().await.unwrap();
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGKILL));
+    let hand_over = Client::run_with_deadline(Instant::now().into(), leadership.hand_over());
+    assert_error_kind(within_timeout(hand_over).await, ErrorKind::Indeterminate);
+}
