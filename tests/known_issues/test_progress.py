@@ -52,11 +52,9 @@ def test_commit_slow_upsert_beside_inserts(cluster, is_control):
 
     cluster.repeat_in_background(insert_row, 0.05)
     line = format_line([build_write(TABLE, key, "new", op="upsert") for key in keys])
-    options = ("--timeout", "20s", *add_proxies(Link(cluster, delay_secs=0.2)))
+    options = ("--timeout", "60s", *add_proxies(Link(cluster, delay_secs=0.2)))
     commit = cluster.run_command("commit", *options, stdin_text=line)
-    assert "keep changing" not in commit.text
-    if is_control:
-        commit.require_success()
+    assert commit.is_ok, commit
 
 
 def test_resume_stream_when_write_rate_is_raised(cluster, is_control):
@@ -92,7 +90,7 @@ def test_end_truncation_by_its_timeout(cluster, is_control):
 
 def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
     start_store_with_tables(cluster)
-    cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=15)
+    cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=60)
     submit_writes, diffs = cluster.start_commit_stream("--timeout", "60s"), itertools.cycle([1, -1])
 
     def load_rows():
@@ -108,14 +106,9 @@ def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
         commit = cluster.call_session(
             "commit", writes=[build_write(TABLE, "a")], preconditions=[precondition]
         )
-        assert "cannot be checked" not in commit.text
-        if is_control:
-            commit.require_success()
+        assert commit.is_ok, commit
 
 
-@pytest.mark.known_issue(
-    "a call fails if one of its collections is moving at each attempt: a race", strict=False
-)
 def test_serve_wide_calls_during_bulk_move(cluster, is_control):
     start_store_with_tables(cluster)
     cluster.run_step("config", "set", "balancer", "off")
@@ -131,6 +124,11 @@ def test_serve_wide_calls_during_bulk_move(cluster, is_control):
     target = min(set(cluster.list_partitions()) - {partition})
     moved_tables = tables[:1] if is_control else tables
     cluster.run_step("collection", "move", *moved_tables, "--to", target, "--no-wait")
+
+    def has_moved():
+        return cluster.run_step("collection", "show", tables[0]).body["partition"] == target
+
+    wait_until("the first move", has_moved)
     with ThreadPoolExecutor() as executor:
         for _ in range(3):
             calls = executor.map(lambda it: cluster.call_session(it, **requests[it]), requests)

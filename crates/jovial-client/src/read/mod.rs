@@ -30,6 +30,8 @@ use crate::{Client, Collection, HoldMode, ReadHold};
 
 /// How often a read picks a new timestamp because the previous one was compacted meanwhile.
 const MAX_TIMESTAMP_CHOICES: u32 = 3;
+/// A choice for tables that is compacted after this long does not count toward that limit.
+const MIN_COMPACTION_DELAY: Duration = Duration::from_millis(500);
 /// How long a read waits for a source before it holds its targets. Sinces advance once a second.
 const MAX_UNHELD_WAIT: Duration = Duration::from_millis(500);
 
@@ -215,6 +217,7 @@ impl Client {
         let deadline = self.get_deadline();
         let mut choice_count = 1;
         loop {
+            let started_at = Instant::now();
             let scan = self.start_scan(targets, None, time, options, false, deadline);
             match Self::run_with_deadline(deadline, scan).await {
                 Err(error)
@@ -222,7 +225,10 @@ impl Client {
                         && !matches!(time, ReadTime::At(_))
                         && choice_count < MAX_TIMESTAMP_CHOICES =>
                 {
-                    choice_count += 1
+                    // A table's timestamp is compacted only because the read has waited, as for a move.
+                    let is_delayed = started_at.elapsed() >= MIN_COMPACTION_DELAY
+                        && targets.iter().all(|it| it.collection.kind() == CollectionKind::Table);
+                    choice_count += u32::from(!is_delayed);
                 }
                 result => return result.map_err(|error| self.interpret_read_error(error, targets)),
             }
