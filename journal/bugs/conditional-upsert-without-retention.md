@@ -1,6 +1,6 @@
 # A conditional upsert failed on a table with a retention of 0
 
-- **Found by** a tester of the core.
+- **Found by** a tester.
 - **Symptom.** Now and then `unavailable`, because a timestamp "is compacted".
 - **Cause.** The commit read its expected values, and then its old rows at the same timestamp, without a hold.
 - **Fix.** Any read of old rows that is `compacted` is repeated under a hold, which lasts until the transaction ends.

@@ -13,4 +13,5 @@
 - **Cost.** Counted: a clock reading for each read that ends within a frame, and 100 small frames a second during a slow upload. A node that
   freezes during one is left up to 1 s later.
 - **Limit.** A request must still arrive within 10 s, which is a node's limit for a large frame and the life of a lease token.
+  `test_commit_transaction_whose_upload_takes_over_ten_seconds` is expected to fail. Staging the rows after such a failure would lower the least rate.
 - **Tests.** `send_each_request_once_over_narrow_uplink`, `suspect_node_that_stops_during_upload` and `test_send_transaction_once_over_narrow_uplink`.

@@ -1,6 +1,6 @@
 # A conditional commit failed beside a bulk load of other keys
 
-- **Found by** a tester of the core.
+- **Found by** a tester.
 - **Symptom.** `unavailable: the preconditions cannot be checked`, at the timeout, although nobody wrote the keys.
 - **Cause.** A leader checks at most 512 KiB of a table's recent writes. The client checks the older ones and sends again, but the load wrote more than
   that in each round trip.

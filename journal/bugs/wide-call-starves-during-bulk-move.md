@@ -1,6 +1,6 @@
 # A call that named thousands of moving collections timed out
 
-- **Found by** a tester of the system's limits.
+- **Found by** a tester.
 - **Symptom.** While 2,000 tables moved to one partition, a read or a commit of them all was `unavailable` at its timeout.
 - **Cause.** The moves follow each other without a break, so at each attempt one table was frozen, or had moved since the lookup.
 - **Fix.** A partition with over 256 imports starts none for 1 s of every 3 s. The pauses follow the timeline, so they coincide on all partitions.

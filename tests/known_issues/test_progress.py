@@ -39,6 +39,15 @@ def test_send_transaction_once_over_narrow_uplink(cluster, is_control):
         commit.require_success()
 
 
+@pytest.mark.known_issue("a node closes a connection whose frame takes over 10 s to arrive")
+def test_commit_transaction_whose_upload_takes_over_ten_seconds(cluster, is_control):
+    start_store_with_tables(cluster)
+    link = Link(cluster, bytes_per_sec=1_500_000 if is_control else 250_000)
+    line = format_line([build_write(TABLE, str(it), os.urandom(500).hex()) for it in range(3500)])
+    commit = cluster.run_command("commit", "--timeout", "20s", *add_proxies(link), stdin_text=line)
+    assert commit.is_ok, commit
+
+
 def test_commit_slow_upsert_beside_inserts(cluster, is_control):
     """A delay makes each attempt as slow as one of 200,000 keys, at a fraction of the CPU time."""
     start_store_with_tables(cluster)

@@ -81,46 +81,55 @@ impl Client {
         time: ReadTime,
         ttl: Duration,
     ) -> Result<Savepoint> {
-        let distinct = Vec::from_iter(BTreeSet::from_iter(collections.iter().cloned()));
-        if !(1..=MAX_CATALOG_BATCH).contains(&distinct.len()) {
-            return Err(Error::invalid(format!(
-                "a savepoint has 1 to {MAX_CATALOG_BATCH} collections: collection_count={}",
-                distinct.len()
-            )));
-        }
-        if distinct.len() < collections.len() {
-            // Two handles of one collection may be from before and after a rename.
-            self.check_names(collections).await?;
-        }
-        let descriptions = self.describe_live_collections(&distinct).await?;
-        let history_versions = Vec::from_iter(descriptions.iter().map(|it| it.history_version));
-        // The hold keeps the history until the partitions have logged the savepoint.
-        let (since, _hold) = self.hold_readable_timestamp(collections, time).await?;
-        let versioned = distinct.iter().zip(&history_versions);
-        let savepoint = Savepoint {
-            name: name.to_owned(),
-            since,
-            collections: versioned
-                .map(|(it, version)| it.follow_renames().with_history_version(Some(*version)))
-                .collect(),
-            ttl,
-            remaining_ttl: ttl,
-            is_outdated: false,
-            scopes: Vec::new(),
-        };
-        let (name, collections) = (name.to_owned(), distinct.iter().map(Collection::id).collect());
-        let mutation =
-            CatalogMutation::CreateSavepoint { name, collections, history_versions, since, ttl };
-        let result = self.complete_mutation(mutation, &distinct).await;
-        result.map_err(|error| self.shared.names.interpret_error(error, &distinct))?;
-        match self.check_savepoint(&savepoint).await {
-            // The lease ended before the savepoint took effect.
-            Err(error) if error.kind == ErrorKind::Compacted => {
-                self.drop_savepoint(&savepoint.name).await.map_err(mark_partial)?;
-                Err(error)
+        let call = async {
+            let distinct = Vec::from_iter(BTreeSet::from_iter(collections.iter().cloned()));
+            if !(1..=MAX_CATALOG_BATCH).contains(&distinct.len()) {
+                return Err(Error::invalid(format!(
+                    "a savepoint has 1 to {MAX_CATALOG_BATCH} collections: collection_count={}",
+                    distinct.len()
+                )));
             }
-            result => result.map(|()| savepoint).map_err(mark_partial),
-        }
+            if distinct.len() < collections.len() {
+                // Two handles of one collection may be from before and after a rename.
+                self.check_names(collections).await?;
+            }
+            let descriptions = self.describe_live_collections(&distinct).await?;
+            let history_versions = Vec::from_iter(descriptions.iter().map(|it| it.history_version));
+            // The hold keeps the history until the partitions have logged the savepoint.
+            let (since, _hold) = self.hold_readable_timestamp(collections, time).await?;
+            let versioned = distinct.iter().zip(&history_versions);
+            let savepoint = Savepoint {
+                name: name.to_owned(),
+                since,
+                collections: versioned
+                    .map(|(it, version)| it.follow_renames().with_history_version(Some(*version)))
+                    .collect(),
+                ttl,
+                remaining_ttl: ttl,
+                is_outdated: false,
+                scopes: Vec::new(),
+            };
+            let (name, collections) =
+                (name.to_owned(), distinct.iter().map(Collection::id).collect());
+            let mutation = CatalogMutation::CreateSavepoint {
+                name,
+                collections,
+                history_versions,
+                since,
+                ttl,
+            };
+            let result = self.complete_mutation(mutation, &distinct).await;
+            result.map_err(|error| self.shared.names.interpret_error(error, &distinct))?;
+            match self.check_savepoint(&savepoint).await {
+                // The lease ended before the savepoint took effect.
+                Err(error) if error.kind == ErrorKind::Compacted => {
+                    self.drop_savepoint(&savepoint.name).await.map_err(mark_partial)?;
+                    Err(error)
+                }
+                result => result.map(|()| savepoint).map_err(mark_partial),
+            }
+        };
+        self.limit_call(call).await
     }
 
     /// Creates a savepoint on every collection in `scopes`, also on those that are created later. A scope
@@ -199,19 +208,23 @@ impl Client {
         time: ReadTime,
         options: &SavepointAdvanceOptions,
     ) -> Result<Savepoint> {
-        let SavepointAdvanceOptions { ttl, ref history_versions, advance_id } = *options;
-        let (savepoint, _hold) = self.plan_savepoint_advance(name, time, history_versions).await?;
-        let (name, since, deadline) = (name.to_owned(), savepoint.since, self.get_deadline());
-        let token = match advance_id {
-            // This changes only the nonce.
-            Some(id) => id ^ u128::from(since.0),
-            None => self.fetch_catalog_token(deadline).await?,
+        let call = async {
+            let SavepointAdvanceOptions { ttl, ref history_versions, advance_id } = *options;
+            let (savepoint, _hold) =
+                self.plan_savepoint_advance(name, time, history_versions).await?;
+            let (name, since, deadline) = (name.to_owned(), savepoint.since, self.get_deadline());
+            let token = match advance_id {
+                // This changes only the nonce.
+                Some(id) => id ^ u128::from(since.0),
+                None => self.fetch_catalog_token(deadline).await?,
+            };
+            let collections = savepoint.collections.iter().map(Collection::id).collect();
+            let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
+            self.send_catalog_mutation(token, mutation, &[], deadline).await?;
+            let ttl = ttl.unwrap_or(savepoint.ttl);
+            Ok(Savepoint { ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
         };
-        let collections = savepoint.collections.iter().map(Collection::id).collect();
-        let mutation = CatalogMutation::AdvanceSavepoint { name, collections, since, ttl };
-        self.send_catalog_mutation(token, mutation, &[], deadline).await?;
-        let ttl = ttl.unwrap_or(savepoint.ttl);
-        Ok(Savepoint { ttl, remaining_ttl: ttl, is_outdated: false, ..savepoint })
+        self.limit_call(call).await
     }
 
     /// Returns a new [`SavepointAdvanceOptions::advance_id`].
@@ -265,16 +278,19 @@ impl Client {
     /// Returns a savepoint to read or resume from. Fails with `NotFound` if it does not exist or has
     /// expired, and with `Compacted` if a forced recovery may have changed it or its history.
     pub async fn get_savepoint(&self, name: &str) -> Result<Savepoint> {
-        let savepoint = self.find_savepoint(name).await?;
-        if savepoint.is_outdated {
-            let message = format!(
-                "a forced recovery may have lost changes of the savepoint, so advance or drop it: \
+        let call = async {
+            let savepoint = self.find_savepoint(name).await?;
+            if savepoint.is_outdated {
+                let message = format!(
+                    "a forced recovery may have lost changes of the savepoint, so advance or drop it: \
                  name={name:?}, since={}",
-                savepoint.since
-            );
-            return Err(Error::new(ErrorKind::Compacted, message));
-        }
-        self.check_savepoint(&savepoint).await.map(|()| savepoint)
+                    savepoint.since
+                );
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
+            self.check_savepoint(&savepoint).await.map(|()| savepoint)
+        };
+        self.limit_call(call).await
     }
 
     /// Like [`Self::get_savepoint`], but does not check that `since` is current and readable.
