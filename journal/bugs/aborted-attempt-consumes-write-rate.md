@@ -8,5 +8,5 @@
   [A resend was still charged again](resend-refused-for-own-charge.md).
 - **Cost.** Other nodes learn of a write one commit latency later, and never if its node crashes before the answer. Only admission control
   limits the log space of failed attempts.
-- **Tests.** `charge_write_rate_only_for_attempts_with_effect` and `refund_aborted_transaction_without_charging_other_nodes`.
-  `refund_no_debt_of_another_write` and `refund_nothing_for_reused_request_id` bound the refund.
+- **Tests.** [Debits of applied rows](../flow-control.md#write-rates) have replaced the refunds and their tests.
+  `charge_write_rate_only_for_attempts_with_effect` and `count_reused_request_id_once`.

@@ -7,4 +7,5 @@
 - **Fix:** A backup lists the catalog's intervals, and a restore records them. The listing waits until the catalog has logged the interval of every
   source that was dropped before it. The catalog now logs an interval at its next maintenance, and not only before a creation or a removal.
 - **Cost:** A backup just after the drop of a source waits for its partition's next report. The manifest has one record for each such name.
-- **Tests:** `refuse_passed_time_that_source_answered_in_advance_before_its_drop_and_the_backup`, and `cover_every_interval_beyond_the_limit` for the pages.
+- **Tests:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `refuse_future_time_of_earlier_history_after_each_replacement` and `refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance`.

@@ -4,4 +4,5 @@
 - **Symptom:** A table that replaced a closed source refused reads at a given timestamp, although the source was never read ahead of the present.
 - **Cause:** The leader decided at the drop whether it had seen all reads of the source. If the same entry deleted the source, it found no state.
 - **Fix:** It marks the source at its creation, and removes the mark at a move.
-- **Test:** `observe_source_that_one_entry_drops_and_deletes`
+- **Test:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `answer_ahead_of_the_present_only_with_a_history_version`. A leader no longer records which times were read.

@@ -10,6 +10,6 @@
 - **Cost:** beside plans of 1 to 3.5 s on six partitions, the slowest blind write took 5.5 s instead of 3.9 s.
 - **What remains:** writes that other partitions' turns have delayed for 5 s still preempt every turn. With three callers on each of those six
   keys, 6 of 347 calls timed out, against 6 of 149 before. Their plans took 2.5 s or more. Without the limit, 3 of 167 did, and a write took 9.2 s.
-- **Tests:** `protect_preempted_transaction_from_younger_writes`. `keep_some_turn_against_writes_that_other_partitions_delay` is expected to fail.
+- **Test:** `keep_lock_against_writes_that_other_partitions_delay`.
 
 [Locks](../hot-keys.md) have since replaced turns, and fixed what remained open here.

@@ -9,4 +9,5 @@
   the survivor misses that too.
 - **Cost:** Such a restore fails at its timeout while a replica of the catalog is down. That excludes the backup of `init --from-backup`, a backup
   without intervals, and the cluster's own, unless 0.4.0 or earlier wrote it.
-- **Tests:** `keep_the_intervals_of_a_finished_restore_across_a_forced_recovery`, `restore_closed_sources_without_one_node_after_init_from_backup`
+- **Tests:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `restore_closed_sources_without_one_node_after_init_from_backup` and `refuse_future_time_of_earlier_history_after_each_replacement`.

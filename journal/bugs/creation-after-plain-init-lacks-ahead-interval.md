@@ -9,13 +9,13 @@
 - **Fix:** A restore also gives the intervals to the collections that were created after the backup and before the first restored one. A collection that
   is older than the backup served beside the source, so it is no successor. A later one may be the source's own copy.
 - **Cost:** Those collections need their history version in the interval, even if the backup is from an unrelated cluster.
-- **Tests:** `apply_the_intervals_of_a_backup_to_collections_that_precede_the_first_restore`,
-  `apply_no_interval_to_a_restored_source_or_to_one_that_is_older_than_the_backup`
+- **Tests:** `refuse_future_time_of_earlier_history_after_each_replacement`, `answer_for_no_time_before_a_plain_init` and
+  `read_the_present_of_restored_and_older_sources_without_a_history_version`
 - **Open:** Until a restore, the cluster has the same inputs as one that replaces none, which must answer. So no fix is possible there.
-  `refuse_a_time_that_a_replaced_cluster_answered_in_advance_before_any_restore` is expected to fail. A restore that is refused as `already_exists`
+  A restore that is refused as `already_exists`
   promises to change nothing, so it does not count. The client enforces an interval, so one that resolved the collection before the restore answers until
-  it resolves it again: `refuse_a_time_of_a_restored_interval_through_an_earlier_handle` is expected to fail. A check in the partition was not tried.
+  it resolves it again. A check in the partition was not tried.
 - **Also open:** Exploratory testing of restores showed that a second backup's intervals miss a collection that was created after the first restore.
-  `apply_the_intervals_of_a_second_backup_to_a_collection_that_follows_the_first_restore` is expected to fail. Marking every collection that no restore
+  Marking every collection that no restore
   published was considered and not built: an interval ends relative to the present, so each repeat of a restore would refuse more times of live collections.
   A collection [from 0.4.0 or earlier](restore-marks-copy-of-earlier-release.md) gets no interval either.

@@ -9,5 +9,5 @@
   an earlier backup, of a third cluster's, or with `--as` copies the interval to the name. No format changes.
 - **Cost:** `init --from-backup` also connects as a client. If it is interrupted, erase the nodes and repeat it.
 - **Limit:** The cluster serves just before `init` returns, and a collection that is created then can precede the intervals.
-- **Tests:** `record_the_ahead_intervals_of_a_backup_before_the_first_restore`,
-  `apply_the_intervals_of_a_replaced_cluster_to_the_backup_of_a_third`
+- **Tests:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `refuse_future_time_of_earlier_history_after_each_replacement`, in its steps with `init --from-backup`.

@@ -17,5 +17,5 @@ the node is stale unless the file exists and nothing follows the last valid reco
 
 **Tests** in `jovial-log`: `sync_before_a_write_returns`, `drop_any_torn_record_after_a_power_loss`,
 `detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss` and `distrust_an_end_that_no_watermark_confirms`. The second
-and third replace `tell_a_wrong_byte_from_a_torn_write_after_a_power_loss`, whose damaged record lay after the watermark: such a
+and third replace a test whose damaged record lay after the watermark: such a
 record can no longer have been acknowledged.

@@ -6,4 +6,5 @@
 - **Cause:** As the former owner, A gave its copy the `move_count` of the last move, so the copy looked current when it returned.
 - **Fix:** The copy is compared with that move before it takes the count. The [rule that needs no catalog](outdated-catalog-misses-move.md) covers the case too.
 - **Cost:** The table is named while the outdated copy exists, even if its owner serves a current one.
-- **Test:** `refuse_the_copy_of_a_former_owner_that_missed_earlier_moves`
+- **Tests:** [The refusal of all that a recovery rebuilds](../forced-recovery.md) has replaced this rule.
+  `refuse_every_collection_of_a_rebuilt_partition_until_it_is_accepted` and `prefer_the_former_owner_to_a_copy_from_before_a_move_back`.

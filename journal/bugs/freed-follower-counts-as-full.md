@@ -1,6 +1,6 @@
 # Dropped rows filled a freed follower's disk again
 
-- **Found by:** the regression script `full_follower_never_recovers`, in 3 of 28 runs
+- **Found by:** a regression script that fills a follower's disk, in 3 of 28 runs
 - **Symptom:** Another node was killed as soon as a drop had freed the full disk. Commits 2 s later were `overloaded` for about a second.
 - **Cause:** A leader requested no checkpoint for a drop while both compaction threads were busy, which lasted up to 8 s. Meanwhile it offered
   its old snapshot. Once other partitions had freed space, the follower took 160 to 180 MB of dropped rows, and was full again until it had

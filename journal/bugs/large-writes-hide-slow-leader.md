@@ -5,4 +5,5 @@
 - **Cause:** Every large frame that needed two reads made its link busy for 500 ms, even if it crossed in 1 ms. The round trip of a busy
   link is not sampled, so it stayed at its value from before the fault.
 - **Fix:** A link is busy only once large frames have been arriving for 20 ms without a break.
-- **Test:** `report_only_large_frames_that_take_time` in `jovial-store`.
+- **Test:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
+  `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin`, which has no large writes.

@@ -14,6 +14,6 @@
   Comparing with any other link of the node would depose every leader where the links between zones are slower than those within one.
 - **Cost:** Small commits stall for 1.5 to 2.3 s. While a link has stalled, padding takes up to a fifth of the time of the other links
   in its groups. A node that has caught up gets its leaderships back, so the stall can recur with each large commit.
-- **Test:** `commit_while_one_node_has_low_bandwidth`, with the simulator's fault `low-bandwidth`;
-  `replace_leader_with_stalled_links_only_if_a_quorum_has_faster_ones`, `find_faster_link_only_if_it_has_much_more_bandwidth` and
-  `route_only_small_messages_around_link_behind_large_message` in `jovial-core`.
+- **Tests:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
+  `replace_leader_only_if_its_links_to_every_quorum_are_narrow`, `send_short_messages_past_large_one_on_narrow_link`, and the simulator's
+  `commit_while_one_node_has_low_bandwidth`. With large commits the simulator still finds a stall: `commit_beside_large_commits_while_one_node_has_low_bandwidth` is expected to fail.

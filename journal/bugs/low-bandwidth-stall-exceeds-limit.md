@@ -14,5 +14,5 @@
 - **Result:** Before, 21 of 500 seeds exceeded 3 s. Afterwards, none of 300 fresh ones did.
 - **Limit:** A node whose link to the leader is prompt gets a leadership back even if its other links have stalled. One such seed took 4.3 s with fixes 1, 2 and 4.
 - **Cost:** A small write on a slow gateway may be sent twice. A preferred leader gets no leadership back while its link to the current leader is slow.
-- **Tests:** `replace_leader_with_one_stalled_link_if_the_other_is_saturated` for 1 and 3, and
+- **Tests:** `replace_leader_only_if_its_links_to_every_quorum_are_narrow` for the rule that has replaced 1 and 3, and
   `resend_only_small_commit_from_slow_gateway_to_prompt_one` for 2. `commit_while_one_node_has_low_bandwidth` runs with and without a seeded scheduler.

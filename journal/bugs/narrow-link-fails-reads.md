@@ -7,4 +7,5 @@
   one whose reply is still queued on the direct link is sent again after about 2 s.
 - **Result:** No read fails, and the longest takes 3.8 s.
 - **Cost:** None beyond that of the detour.
-- **Test:** `route_large_messages_through_detour_with_much_more_bandwidth`. It covers the route, and not the forwarded request's timeout.
+- **Test:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
+  `route_large_messages_around_link_after_its_congestion` covers the route, and not the forwarded request's timeout.

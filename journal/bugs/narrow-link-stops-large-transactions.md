@@ -9,5 +9,5 @@
   longer makes its link suspected.
 - **Result:** The longest commit takes 2.5 s.
 - **Cost:** Two more routing messages. The cut of a link is noticed 1 s later while it is probed.
-- **Tests:** `route_large_messages_through_detour_with_much_more_bandwidth`, `route_only_small_messages_around_link_behind_large_message`
-  and `send_large_prepare_once_while_links_are_busy`.
+- **Tests:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
+  `route_large_messages_around_link_after_its_congestion`, `send_short_messages_past_large_one_on_narrow_link` and `send_large_prepare_once_and_postpone_its_recovery`.

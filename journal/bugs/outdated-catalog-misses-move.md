@@ -12,6 +12,7 @@
   One more timestamp in checkpoints of version 3, in the entry that resumes a partition, and in two admin messages.
 - **Not covered:** The rule applies to rebuilt partitions only. An intact partition that had no quorum during several moves may keep an outdated
   frozen copy, which a rebuilt catalog adopts if every later copy is lost. This comes from the code, and was not reproduced.
-- **Tests:** `refuse_every_table_if_a_moved_table_was_written_in_the_lost_interval`, `refuse_a_frozen_copy_if_a_moved_table_was_written_after_its_freeze`
+- **Tests:** `refuse_every_collection_of_a_rebuilt_partition_until_it_is_accepted`, `refuse_every_table_if_the_only_copy_of_a_moved_one_may_be_lost` and
+  `refuse_a_frozen_copy_of_an_intact_partition_that_the_catalog_adopts`
 
-This rule and its tests were replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).
+This rule was replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).

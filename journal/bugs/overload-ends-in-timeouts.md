@@ -59,13 +59,11 @@ same ones, so a failed partition does not keep out the commits of a healthy one.
 
 **What remains.** The commits sent before the first timeout still end as `indeterminate`, since until then the stall may be a failover. So do those within the
 limit, which find the recovery: 16 for each partition, or one for each tenant if that is more. Appends, of which a source has one in flight, have no such limit.
-`refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu` shows the first case, and is expected to fail.
+`refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu` showed the first case, and passes with credits.
 
 **Cost.** In any outage that outlasts the timeout and leaves commits unanswered, commits above the limit are refused although it might have ended before their deadline.
 
-**Tests.** `refuse_calls_to_partition_whose_nodes_have_almost_no_cpu`, `refuse_calls_only_between_first_timeout_and_end_of_long_stall`,
-`refuse_only_commits_that_include_unresponsive_participant`, `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
-`refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
-`refuse_no_slow_call_that_is_far_from_its_timeout`, `send_no_waiting_call_in_second_half_of_timeout`, `send_no_waiting_call_whose_task_runs_late`,
-`refuse_calls_only_while_runtime_stays_slow`, `learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load`,
-`refuse_cancelled_attempt_on_all_partitions_and_cancel_no_commit`, and those in `crates/jovial/tests/client/overload.rs`.
+**Tests.** `refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu`, `leave_half_of_window_beside_stalled_partition`, `bound_queue_that_node_never_refuses`,
+`refuse_nothing_while_backlog_of_stall_drains`, `refuse_no_slow_call_that_waits_in_no_queue`, `send_no_overdue_call_that_would_probably_time_out`,
+`send_no_waiting_call_whose_task_runs_late`, `refuse_writes_only_while_queue_delay_lasts`, `learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load`,
+`refuse_cancelled_attempt_on_all_partitions_and_cancel_no_commit`, and those in `crates/jovial/tests/client/overload.rs`. None has reads that wait for a source.

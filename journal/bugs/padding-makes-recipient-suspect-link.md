@@ -5,7 +5,7 @@
   forwarded requests with `Unknown`, and their clients send them again. Nothing is lost or answered wrongly.
 - **Cause:** The probe's 50 kB delay that node's pongs by 260 ms, and its timeout is 250 ms. Only the probe's sender extends its own timeout.
 - **Attempt:** Restarting the timeout at each message of padding removes the report. But on a link that is slower than the stalled one, the
-  recipient then finds a stall without a bandwidth, beside which any prompt link counts as faster, and `probe_again_in_next_stall` fails. That
+  recipient then finds a stall without a bandwidth, beside which any prompt link counts as faster, and a test of the probe fails. That
   could depose a leader, which costs more than a resend, so it was dropped.
 - **Fix:** [Priorities](../link-priorities.md) replaced the probe.
 - **Test:** `send_short_messages_past_large_one_on_narrow_link`.

@@ -7,5 +7,5 @@
 - **Fix:** Every restore records the intervals of all names in the backup. Only those of a tenant that it restores under its own name follow the creation.
 - **Cost:** In a recovery tenant by tenant from one backup, a closed source of a later tenant needs its history version at every given timestamp after
   the backup's. The catalog has one interval per name, so it cannot exempt that source. Latest reads and views are unaffected.
-- **Tests:** `refuse_passed_times_that_sources_of_unrestored_tenants_answered_in_advance`, and for the cost
-  `compute_a_view_of_a_closed_source_that_is_restored_after_another_tenant`.
+- **Tests:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `refuse_future_time_of_earlier_history_after_each_replacement`, in its step with `--as`, and `compute_a_view_of_a_closed_source_that_is_restored_after_another_tenant`.

@@ -12,7 +12,7 @@
   - *A forced recovery.* A source's gap extends past the recovery by the lead of its last surviving append.
 - **Cost:** A successor of a closed source can need the history version at every given timestamp. The catalog keeps 26 bytes for each
   such name. Beyond 262,144 in one tenant it merges the older ones, which then apply to every name that the tenant reuses.
-- **Tests:** `refuse_passed_time_that_replaced_source_answered_in_advance`, `require_history_version_*` in `history_versions.rs`,
+- **Tests:** `refuse_passed_time_that_replaced_source_answered_in_advance`, `answer_ahead_of_the_present_only_with_a_history_version` in `history_versions.rs`,
   `refuse_passed_time*` in `backup.rs`, `refuse_times_that_lost_append_of_leading_source_answered_in_advance`, and
   `compute_views_that_read_or_are_successors_of_sources_that_answered_in_advance`.
 
@@ -20,7 +20,7 @@
 
 This stayed open in 0.5.0. [History identifiers](../history-identifiers.md) closed it, and replaced the fix above.
 
-`refuse_passed_time_that_lost_append_answered_in_advance` is expected to fail. A forced recovery, or a restore into a new cluster, can lose the
+`refuse_passed_time_that_lost_append_answered_in_advance` was expected to fail, and now passes. A forced recovery, or a restore into a new cluster, can lose the
 append that closed a source or raised its lead, or the catalog's record of a dropped one.
 
 Take two runs that are equal up to the last surviving entry. In the first, a lost append closes the source, and a client reads it at a

@@ -10,6 +10,6 @@
   Beside 16 paused threads and blind writes, another caller's slowest call took 3.3 s instead of 6.1 s, but 14 more took 1.1 s instead of 0.2 s.
   Without blind writes, it waited for all 32 turns of a paused connection, which it did not before. The likely cause is that the leader also cancels
   its request, whose backoff loses to the new ones. The change was discarded. A fix must request no turn for a caller until it is known to run.
-- **Test:** `bound_wait_for_queued_turns_of_paused_caller` is expected to fail.
+- **Test:** `bound_wait_for_queued_turns_of_paused_caller`.
 
 [Locks](../hot-keys.md) have since replaced turns, and fixed what remained open here.

@@ -11,6 +11,6 @@ were lost. After a recovery from the replaced voter, both tables were readable, 
 
 **Cost.** It is refused even if nothing was written to it elsewhere.
 
-**Test.** `refuse_a_copy_from_before_the_table_left_and_returned`.
+**Tests.** `refuse_every_collection_of_a_rebuilt_partition_until_it_is_accepted` and `name_a_table_once_whose_survivor_missed_its_move_and_return`.
 
-This rule and its tests were replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).
+This rule was replaced by [the refusal of all that a recovery rebuilds](../forced-recovery.md).

@@ -10,4 +10,4 @@
   own partition's interval alone. The status names the refused tables, and a suspended partition gives its reason in place of descriptions.
 - **Cost:** After a forced recovery, each status visits the collections of the partitions that a node leads.
 - **Test:** `name_a_table_once_whose_survivor_missed_its_move_and_return`, `list_a_partial_table_in_the_status_until_it_is_accepted`,
-  `list_an_outdated_copy_with_the_interval_of_its_own_partition` and `explain_a_table_of_a_suspended_partition`. The omission is a race, which the first does not force.
+  `list_a_rebuilt_collection_with_the_interval_of_its_own_partition` and `explain_a_table_of_a_suspended_partition`. The omission is a race, which the first does not force.

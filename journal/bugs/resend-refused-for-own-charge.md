@@ -7,5 +7,5 @@
   once and admits its resends. It refunds the charge only if none of the sends may have had an effect. A smaller write is still charged for
   each send, which delays it by less than 100 ms. [A later abort is not refunded](abort-after-unknown-outcome-stays-charged.md).
 - **Cost.** One more hash of each such request, and up to 24 KiB on each node for each tenant with a write rate.
-- **Tests.** `admit_resend_of_attempt_with_unknown_outcome`, `count_attempt_once_that_two_leaders_admit` and
-  `refund_attempt_only_if_none_of_its_sends_has_effect`.
+- **Tests.** [Debits of applied rows](../flow-control.md#write-rates) have replaced the refunds and their tests.
+  `admit_retry_of_attempt_that_is_aborted_after_unknown_outcome` and `learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load`.

@@ -15,10 +15,8 @@
   later. The gateway's service check waits behind the transaction, so the client sends it again through the next gateway. Resent appends and
   staged rows are still logged in full.
 - **Attempt:** Keeping such a commit on its gateway for 3 s or 9 s, before fix 3, prevented no timeouts. It delays failover, and was dropped.
-- **Tests:** `delay_recovery_only_of_large_transaction_on_busy_link`, `send_large_prepare_once_while_links_are_busy`,
-  `report_lost_requests_once_after_loss_on_link_to_leader`, `grey::log_concurrent_sends_of_one_attempt_once`,
-  `answer_stripped_resend_with_first_result_or_abort` and `extend_floor_timeout_only_of_large_prepare`.
-  `repeat_no_request_that_follows_loss` and `grey::log_rows_of_resent_append_once` are expected to fail.
+- **Tests:** `send_large_prepare_once_and_postpone_its_recovery`, `grey::log_concurrent_sends_of_one_attempt_once`, `answer_stripped_resend_with_first_result_or_abort`,
+  `repeat_no_request_that_follows_loss` and `grey::log_rows_of_resent_append_once`.
 
 | Fixes | Build | Transactions | Timed out | Traffic | With a stall over 5 s | Longest stall |
 |---|---|---|---|---|---|---|

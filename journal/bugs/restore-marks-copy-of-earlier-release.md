@@ -7,5 +7,5 @@
   record which those are.
 - **Fix:** The catalog records its last collection id at its first entry of version 3, and a restore marks only later collections.
 - **Open:** A true successor that 0.4.0 or earlier created gets no interval, as in that release, so it can answer for the old source's times.
-  `mark_a_successor_that_an_earlier_release_created` is expected to fail.
+  [History identifiers](../history-identifiers.md) have since replaced the intervals, and the expected failure went with them.
 - **Test:** `mark_no_collection_of_an_earlier_release_as_a_successor`

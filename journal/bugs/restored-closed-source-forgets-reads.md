@@ -8,4 +8,5 @@
   publication, so the interval applies to the successors and not to the restored source, whose answers are the original's.
 - **Cost:** Those successors need the history version at every given timestamp, as after a change of leader. So does the restored source itself if
   a restore has to create it again after that step.
-- **Test:** `refuse_passed_time_that_restored_closed_source_answered_in_earlier_cluster`.
+- **Test:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance`.

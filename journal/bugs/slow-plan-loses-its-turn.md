@@ -23,7 +23,7 @@ for each partition.
 See also [plan-on-two-partitions-starves.md](plan-on-two-partitions-starves.md) and
 [paused-caller-keeps-queued-turns.md](paused-caller-keeps-queued-turns.md).
 
-**Tests.** `keep_turn_while_a_slow_plan_runs`, `grant_turn_with_requested_extension`, `bound_wait_for_paused_owner_of_extended_turn`,
-`test_keep_turn_while_slow_plan_runs` and `test_release_extended_turn_of_failed_plan`. `test_commit_plan_that_outlasts_longest_turn` is expected to fail.
+**Tests.** `keep_turn_while_a_slow_plan_runs`, `grant_lock_with_requested_timeout`, `bound_wait_for_stuck_owner`,
+`test_keep_turn_while_slow_plan_runs`, `test_release_extended_turn_of_failed_plan` and `test_commit_plan_that_outlasts_longest_turn`.
 
 [Locks](../hot-keys.md) have since replaced turns, and fixed what remained open here.

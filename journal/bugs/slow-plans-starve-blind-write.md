@@ -8,4 +8,4 @@
   half of the turns' owners stalled for 12 s.
 - **Cost:** the plan of such a turn conflicts, so [slow plans starved](blind-writes-starve-slow-plan.md) beside repeated writes to hot keys of several partitions: 4 of 147 calls failed.
   With one hot key, none did.
-- **Tests:** `admit_write_whose_partitions_all_have_extended_turns`, which includes paused owners, and `keep_extended_turn_against_write_that_is_not_older`.
+- **Test:** [Locks](../hot-keys.md) have replaced turns. `admit_write_whose_partitions_all_have_locks` includes slow plans and paused owners.

@@ -10,4 +10,4 @@
   names no cluster, so it and a later backup of the same cluster count as two clusters'.
 - **Limit:** Two backups of 0.4.0 or earlier count as one cluster's.
 - **Tests:** `assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used`,
-  `keep_a_closed_source_and_its_metadata_version_across_two_replacements`
+  `keep_a_closed_source_and_raise_its_metadata_version_across_two_replacements`

@@ -10,4 +10,4 @@
   that is being retried, which rules out a deadlock. After a conflict, the lease's next reservation of the same targets inherits the time, so callers of a session keep their position too.
   A caller that overran its turn does not, or slow callers would take all turns. A leader refuses requests for a moved table, and the client follows it.
 - **Cost:** a blind write waits for the retries of the turn that it found, up to 5 s instead of 250 ms. A reservation that does not commit costs one request per partition.
-- **Tests:** those of `tests/client/contention.rs`, `keep_turn_of_aborted_commit_until_an_older_request_waits` and `grant_turn_to_the_oldest_request`.
+- **Tests:** [Locks](../hot-keys.md) have replaced turns. Those of `tests/client/contention.rs`, `let_owner_wait_for_an_older_one_without_deadlock` and `grant_lock_to_the_oldest_request`.

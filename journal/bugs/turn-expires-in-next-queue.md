@@ -5,4 +5,4 @@
 - **Cause:** the turn on the first partition ran out while its owner waited for the second.
 - **Fix:** a caller that waits renews the turns that it has, for up to 5 s. A paused one renews nothing.
   **Cost:** other transactions of several partitions that write those ranges are retried for that long.
-- **Test:** `keep_renewed_turn_up_to_its_maximum_duration`.
+- **Test:** [Locks](../hot-keys.md) have replaced turns. `keep_renewed_lock_up_to_its_maximum_duration`.

@@ -7,4 +7,4 @@
   reports a vote one message before the leader can apply it, so the `Decide` can arrive first. The client releases no turn after a commit.
 - **Fix:** The leader also looks among the commands in flight.
 - **Cost:** A `Decide` without an applied vote scans those commands.
-- **Test:** `end_turn_at_decision_that_precedes_applied_vote`.
+- **Test:** [Locks](../hot-keys.md) have replaced turns. `release_lock_at_decision_that_precedes_applied_vote`.

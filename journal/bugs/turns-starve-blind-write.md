@@ -10,4 +10,4 @@
   failed, and the slowest took 0.8 s. Pauses that only grew with the write's age left it at 4.1 s.
 - **Cost:** turns wait longer after they refuse such a write, by less than its age at the pause's end and at most 1,024 ms. Beside an unbroken series of such writes, 1,256
   plans of 20 ms committed in 40 s instead of 3,132.
-- **Test:** `admit_write_whose_partitions_all_have_turns`.
+- **Test:** [Locks](../hot-keys.md) have replaced turns. `admit_write_whose_partitions_all_have_locks`.

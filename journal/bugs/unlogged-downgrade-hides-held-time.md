@@ -5,4 +5,5 @@
   returned the old rows and then the new ones.
 - **Cause:** The leader reported only the times after unlogged downgrades, and its successor had the logged ones.
 - **Fix:** It reports both.
-- **Test:** `report_logged_hold_that_an_unlogged_downgrade_hides`
+- **Test:** [History identifiers](../history-identifiers.md) have replaced the intervals and their tests.
+  `refuse_time_after_the_drop_of_held_source_without_its_version`. The refusal no longer depends on what a leader reports.

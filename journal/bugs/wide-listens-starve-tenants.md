@@ -9,4 +9,4 @@ second or at every write.
 
 **Cost.** A tenant above that rate gets the updates of its wide listens later. Listens on up to 32 targets of a partition are not counted.
 
-**Test.** `delay_and_then_refuse_only_wide_polls_of_busy_tenant`.
+**Tests.** `start_every_wide_listen_once_in_each_round` and `limit_wide_listens_under_default_grant`.

@@ -1,0 +1,68 @@
+# Tests that release 0.6.0 loosened or deleted
+
+Release 0.6.0 replaced several mechanisms, and changed fault tests along with them. A model that wrote none of those changes compared each test
+before and after its commit, and with today's code. The verdicts come from reading, unless they give the result of a run. The simulator was not run.
+
+## Still loose
+
+| Test | What changed | What restores it |
+|---|---|---|
+| `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` | As an expected failure it searched 150 seeds. It passes with 40 (`0e8cb54a`, `20478e66`), so the fix is unproven on the other 110 | 150 seeds |
+| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which accepts a stall of any length and stops at the first | A fix of the stall, which is a known issue. Until then, seeds 0 to 7 with large commits, which neither test runs, and an upper limit in the expected failure |
+| `converge_after_a_sole_damaged_copy_is_readable_again` | Its search for the case (`5a6db832`) omits pauses, stalled syncs and cut links, with which [5 of 1,625 seeds make no progress](bugs/only-current-replica-is-damaged.md). The simulator repairs the copy itself | Those faults, after a diagnosis. No expected failure shows them |
+| `keep_promises_of_moves_on_slow_networks` | It allows 10 s, not 5, since before 0.6.0 | A fix of [the delay of staged commits](bugs/move-delays-staged-commit.md), a known issue, and then 5 s |
+| `let_each_node_lead_once_if_all_links_are_narrow` | Two elections instead of one (`9616c771`). The old test was right, and the product gave that up for [fewer stalls](link-priorities.md) | A rule that tells one narrow node from a narrow network. The count is still exact, so a flapping leader fails the test |
+| `leave_frozen_node_or_zone_without_dial` | 100 ms for a frozen zone, not 70 (`ac10be01`). The old test was unseeded, and passed only if a call's first move left the zone. The new one has 48 cases, not 3 | A client that moves a call to another zone first, and then 70 ms |
+| `spread_a_hot_tenant_only_when_its_load_lasts` | Two hot partitions after 25 s instead of four, and the balance only after 60 s (`a7fe90f4`) | A check of the balance after 25 s |
+| `check_reads_under_faults` | 90 seeds instead of 60, with the same minimum coverage (`8926bed2`) | 75,000 reads and 300 generations |
+| `keep_the_order_through_a_restart_with_clocks_an_hour_behind` | It reboots the nodes now, and so accepts the documented wait of 11 s (`a961050b`, `f2d3a25d`). It kept its 22 s from the first stamp to the release. But nothing tests the plain restart with those clocks | A second test with the old steps and limits |
+| Planted bugs | Eight of 97 are left to a unit test, where two of 54 were. `open-stream-before-decision` moved after 1,500 seeds had missed it (`a2bb1981`). CI checks only that their expressions exist, and the last recorded full run is that of the 54 | A full run, and workloads that reach the eight |
+| Nine model checks at larger bounds | They are `#[ignore]`, and CI does not run them | A run for each release: see [models](../docs/models.md) |
+| The promise check | It counts a backup's uncovered intervals without a limit, and its streams retract only acknowledged rows. See [its entry](promise-check.md) | A check that each refused timestamp has a documented cause, and an audit that accepts rows which cancel within one timestamp |
+
+The seeds of the simulator's `regressions.rs` have the same weakness as the five that once reached a sole damaged copy: any change of timing alters
+what they do, and none asserts that it still reaches its case.
+
+## Replaced, with good reason
+
+| Test | Why the change is sound |
+|---|---|
+| `stop_returning_leadership_to_voter_whose_round_trip_rises_in_bursts` | The old test kept a leader whose round trip is above 100 ms for 78% of the time, which [contradicts the limit on a stall](failure-detector.md). The new one has the same bursts and exact counts of elections |
+| `tolerate_leader_that_stalls_regularly` | It is identical to the test before the shorter timeouts, which had distant nodes too. An election after a stall of 60 ms on loopback is a cost of those timeouts that no test bounds |
+| `jump_to_an_estimate_only_without_an_exact_majority` | The old test required a jump ahead of the clocks, after which a replacing cluster repeated timestamps. The new one requires the wait, and its end within 50 ms of the ceiling |
+| `leave_a_lightly_loaded_tenant_whole` | It replaces the test of the rule that split a tenant only on a busy node. That rule is gone |
+| The benchmark's listed disk faults (`00127f01`) | A wipe of one node and a rollback of another before the first has caught up lose two of three replicas, for which nothing is promised. `count` and overlapping faults still do that |
+| The simulator's check of trailing holds (`e7dd3b6a`, `6ec38530`) | It checks every hold of the live set. The other set is that of a cancelled acquire, which the client releases in the background: `release_cancelled_acquisition` |
+| `refuse_writes_whose_answers_a_starved_client_would_not_read_in_time` | Its first refusal may take 20 calls, not 4 (`cb8a2c39`), since that count depends on the scheduling of real threads. `refuse_writes_only_while_queue_delay_lasts` requires it after exactly two late answers, in virtual time |
+| `test_report_sent_commit_as_indeterminate` | It assumed that SIGSTOP acts at once. Each repeat must prove that its commit had no effect, and the test ends only with `indeterminate` |
+| `test_repeat_plan_on_exact_rows_after_reading_only_updates` | Its plan waits for its own locks, which no extension can help. Its assertions are unchanged, and other tests cover extensions |
+| `free_space_beside_join_that_was_created_over_storage_quota` | Retained history counts against the quota, so the old test could fail rightly. A second test forces that order |
+| `keep_a_table_that_moves_twice_while_a_voter_is_down` | The client was fixed, and not the test (`965711e6`). The fix of a rare refusal at a write rate (`0ac151fb`) has a unit test, but that failure was never reproduced |
+| The simulator's `recovery` profile | It refuses every table, so it shows no unnamed loss. `name_what_a_recovery_of_some_partitions_has_changed` now does, and requires that coverage |
+| `workloads/brief.toml` | Nine controllers in ten use trailing holds, which is a lighter load than that of 0.5.0. [The figures](../docs/performance.md) now compare with 0.6.0, and include explicit holds |
+
+## Deleted tests
+
+116 test names of 0.5.0 no longer exist. Each entry of `bugs/` that cited one now cites its replacement. The tests were matched by name, and by
+their steps where the name left a doubt. A script found no other missing test name in `bugs/`, `docs/` or the README.
+
+| Mechanism | Replaced by | Its tests are in |
+|---|---|---|
+| The client's throttle, the gateway's limiter and the pacer of listens | Credits and grants | `credits/tests.rs`, `gateway/grants/tests.rs`, `gateway/queue/tests.rs` |
+| Refunds of a write rate | Debits of applied rows | `gateway/write_rates/tests.rs` |
+| Turns | Locks | `transaction/locks/tests.rs` |
+| Ahead intervals | History identifiers | `history_versions.rs`, `lost_history.rs`, `backup.rs` |
+| Probes of bandwidth | Priorities and congestion | `routing/tests.rs`, `narrow_links.rs` |
+| Rules for single tables after a recovery | The refusal of all that is rebuilt | `partition/tests/losses.rs` |
+
+These scenarios have no test left:
+
+| Scenario | Bug |
+|---|---|
+| A raised write rate shortens the debt of an idle tenant | [raised-write-rate-ignores-idle-time](bugs/raised-write-rate-ignores-idle-time.md) |
+| Another node's charge arrives after the rate was raised | [raised-write-rate-keeps-debt](bugs/raised-write-rate-keeps-debt.md) |
+| A leader's round trip rises beside large writes | [large-writes-hide-slow-leader](bugs/large-writes-hide-slow-leader.md) |
+| Many reads wait for a source that falls behind, and none is refused for load. Nothing tests that such a read returns its credit | [overload-ends-in-timeouts](bugs/overload-ends-in-timeouts.md) |
+| A forwarded read of a large reply beside a narrow link ends in time. Only the route has a test, as before | [narrow-link-fails-reads](bugs/narrow-link-fails-reads.md) |
+| A dropped source's future time, after a downgrade and a change of leader. The test of the new rule has no failover | [unlogged-downgrade-hides-held-time](bugs/unlogged-downgrade-hides-held-time.md) |
+| A source is dropped before the backup, or its tenant is not restored, and a new cluster reuses its name. The test of the new rule restores or re-creates a saved name | [backup-omits-dropped-source](bugs/backup-omits-dropped-source.md), [partial-restore-forgets-ahead-intervals](bugs/partial-restore-forgets-ahead-intervals.md) |
