@@ -22,11 +22,13 @@ Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB
 **Cost.** Each replica receives up to two copies and rewrites its data, twice if a collection exceeds a memtable.
 
 **Not covered.** A damaged block hides the key range between its neighbours, to the end of the collection if it is the last of its run. If those ranges
-[overlap on all replicas](overlapping-damage-is-not-repaired.md) and no block can be reconstructed, the collection must be dropped. A replica that started with a damaged manifest or
-file directory has no copy to give. Beside one such replica the other two merge their copies
-(`repair_two_replicas_with_damaged_rows_and_one_with_damaged_manifest`). Beside two, the third's damaged row is not repaired, although
-their files have it: `repair_one_replica_with_damaged_row_and_two_with_damaged_manifests` is expected to fail. No fix was tried. Only the
-manifest says which files are live at which checkpoint, and a guess could count an update twice.
+[overlap on all replicas](overlapping-damage-is-not-repaired.md) and no block can be reconstructed, the collection must be dropped. 
+**Damaged manifests.** A replica that started with a damaged manifest or file directory has no copy to merge: only the manifest says which files are live at which checkpoint, and a guess
+could count an update twice. Beside one such replica the other two merge their copies. Beside two, the third's damaged row was not repaired, although their files had it.
+Such a replica now sends its files as [an earlier checkpoint](only-current-replica-is-damaged.md), so they only supply a candidate that the block's CRC must confirm. A file's salt is in
+the lost manifest, but a CRC is linear, so the header's checksum gives an equivalent one. A corrupt leader without a successor now asks for copies too.
+The candidate is wrong, and refused, if the files have later sums of those rows, rows of a committed stage, or both the inputs and the output of a merge.
+`repair_one_replica_with_damaged_row_and_two_with_damaged_manifests` was expected to fail before, and the engine has `reconstruct_a_block_from_the_files_of_a_damaged_manifest`.
 
 **The first script was wrong after the fix.** It took one successful read for the end of the repair, and then gave another table 3 s. In 6 of 10 runs
 the first read returned the correct rows while all three files were still damaged. The next read then met the repair, which ends 5.3 to 7.5 s after

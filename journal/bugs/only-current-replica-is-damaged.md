@@ -1,4 +1,4 @@
-# A partition stops if its only current replica is damaged (partly open)
+# A partition stops if its only current replica is damaged
 
 **Found by** the simulator, in five seeds of the `replica` profile.
 
@@ -31,20 +31,22 @@ is recorded and the run fails. The first version lacked that condition, as a tes
 that dropped the second copy before the damage. That is still excused if the same entry was lost and replicated again earlier in the run.
 Skipping the fault instead would have changed the seeds in which a restart clears the damage.
 
-**Still open.** If the damaged block has only rows that the lagging replica has too, every row is intact somewhere, but the partition stays
-down. That repeats on real processes. A merge needs copies of one checkpoint, since an older copy cannot show that the block had no later
-update. The block's CRC could confirm a candidate from the older copy, as in [a reconstruction](overlapping-damage-is-not-repaired.md).
-That was not implemented. It needs a new kind of transfer, and an engine that keeps a copy which the merge must never read: a mistake
-there would turn a refusal into lost writes.
+**Fix of the product.** If the damaged block has only rows that the lagging replica has too, every row is intact somewhere, but the partition stayed
+down, also on real processes. A merge needs copies of one checkpoint, since an older copy cannot show that the block had no later
+update. The block's CRC can. So an intact replica that cannot reach the requested checkpoint now answers the request for a damaged copy with its own.
+The engine keeps that apart from the copies that it merges, and only builds [a candidate](overlapping-damage-is-not-repaired.md) for each damaged block from it.
+A candidate that lacks a later update fails the block's length or CRC, and the refusal stays.
+
+After a failed transfer, the sender offers no such copy for 1.75 s, so that the corrupt replica asks its next peer. Release 0.6.0 refuses every such copy.
 
 `jovial recover quorum` does not rebuild the partition while the damaged replica keeps winning elections. It does after that node is wiped.
 
 **Tests.** `converge_after_a_sole_damaged_copy_is_readable_again` has the five seeds. Flow control changed their timing, and
 none reached the case any more, so the test also runs seeds with only damage, wipes and isolation until five have reached it. 31 of 497 such seeds do.
-`repair_damaged_row_beside_lagging_and_wiped_replicas` is expected to fail. `repair_damaged_row_beside_lagging_replica` and
-`repair_damaged_row_beside_wiped_replica` omit one fault each, and pass.
+`repair_damaged_row_beside_lagging_and_wiped_replicas` was expected to fail before the fix. The engine has `reconstruct_a_block_from_an_earlier_checkpoint` and
+`refuse_an_earlier_checkpoint_for_a_block_with_a_later_update`.
 
-**Cost.** None. The product is unchanged.
+**Cost,** counted. A corrupt replica that has asked all peers in vain receives one more copy, and reads the damaged collection twice more. No format changes.
 
-**Not diagnosed.** With pauses, stalled syncs or cut links in place of isolation, 5 of 1,625 such seeds end without progress. Each has a wiped replica,
-a lagging one and a third that cannot keep the leadership, as above, but the simulator restored no copy that helped. No safety check fails.
+**With other faults.** With pauses, stalled syncs or cut links in place of isolation, 5 of 1,625 such seeds once ended without progress, and their numbers were not recorded.
+None of 6,000 does now, although 6% of the first 1,500 reached a sole damaged copy. Which later change ended that is not known.

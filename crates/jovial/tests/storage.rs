@@ -239,7 +239,7 @@ async fn serve_every_table_after_the_repair_of_running_replicas_that_are_all_dam
 }
 
 /// Damages one row on each of the first nodes and the manifest on the others, and reads every row.
-async fn read_after_damage_to_rows_and_manifests(keys: &[u32], timeout: Duration) {
+async fn read_after_damage_to_rows_and_manifests(keys: &[u32]) {
     let mut cluster = start_cluster(None);
     let (lease, table) = create_table(&cluster, "acme/orders").await;
     commit_batch(&lease, &table, 0, 1).await.unwrap();
@@ -253,27 +253,22 @@ async fn read_after_damage_to_rows_and_manifests(keys: &[u32], timeout: Duration
         std::fs::write(path, bytes).unwrap();
     }
     restart_with_damaged_rows(&mut cluster, keys.iter().copied());
-    let client = lease.client().with_timeout(timeout);
-    let result = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await;
-    result.expect("the partition is not repaired");
     assert_batches(&lease, &table, ReadTime::Latest, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_two_replicas_with_damaged_rows_and_one_with_damaged_manifest() {
-    read_after_damage_to_rows_and_manifests(&[250, 750], TIMEOUT).await;
+    read_after_damage_to_rows_and_manifests(&[250, 750]).await;
 }
 
-/// See journal/bugs/every-replica-damaged.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the partition is not repaired")]
 async fn repair_one_replica_with_damaged_row_and_two_with_damaged_manifests() {
-    read_after_damage_to_rows_and_manifests(&[250], Duration::from_secs(20)).await;
+    read_after_damage_to_rows_and_manifests(&[250]).await;
 }
 
 /// Damages a row that every node has on the first node, and reads every row. Before that, the third
 /// node misses more entries than a log retains if `has_lag`, and the second is wiped if `has_wipe`.
-async fn read_after_damage_to_row(has_lag: bool, has_wipe: bool, timeout: Duration) {
+async fn read_after_damage_to_row(has_lag: bool, has_wipe: bool) {
     let mut cluster = start_cluster(None);
     let (lease, table) = create_table(&cluster, "acme/orders").await;
     commit_batch(&lease, &table, 0, 1).await.unwrap();
@@ -290,27 +285,22 @@ async fn read_after_damage_to_row(has_lag: bool, has_wipe: bool, timeout: Durati
         std::fs::remove_dir_all(cluster.get_data_directory(1)).unwrap();
     }
     restart_with_damaged_rows(&mut cluster, [500]);
-    let client = lease.client().with_timeout(timeout);
-    let result = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await;
-    result.expect("the partition is not repaired");
     assert_batches(&lease, &table, ReadTime::Latest, 16).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_damaged_row_beside_lagging_replica() {
-    read_after_damage_to_row(true, false, TIMEOUT).await;
+    read_after_damage_to_row(true, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_damaged_row_beside_wiped_replica() {
-    read_after_damage_to_row(false, true, TIMEOUT).await;
+    read_after_damage_to_row(false, true).await;
 }
 
-/// See journal/bugs/only-current-replica-is-damaged.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the partition is not repaired")]
 async fn repair_damaged_row_beside_lagging_and_wiped_replicas() {
-    read_after_damage_to_row(true, true, Duration::from_secs(12)).await;
+    read_after_damage_to_row(true, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -133,7 +133,8 @@ pub enum StorageCommand {
         header: Bytes,
     },
     /// Like `SendSnapshot`, for a corrupt group, with its damaged blocks. The engine of `to` merges
-    /// the copy with its own, and offers an intact result as a snapshot from its own node.
+    /// the copy with its own, and offers an intact result as a snapshot from its own node. An intact
+    /// group may send an earlier checkpoint, which serves only to reconstruct blocks.
     SendDamagedCopy {
         to: NodeId,
     },
@@ -190,7 +191,7 @@ pub enum StorageEvent {
         group: GroupId,
         snapshot: SnapshotId,
     },
-    /// The engine keeps the copy of `from`, whose checkpoint has the `index` of the group's own.
+    /// The engine keeps the copy of `from`, for the group's own checkpoint of `index`.
     DamagedCopyReceived {
         group: GroupId,
         from: NodeId,

@@ -90,6 +90,24 @@ pub(crate) fn decode_frame(frame: &[u8], salt: Salt, offset: u64) -> Option<&[u8
     is_intact.then_some(payload)
 }
 
+/// Returns a salt under which `header`, a file's first frame, has its checksum. If that frame is intact, so
+/// does every other: the salt only sets the 32 bits of the CRC's state, on which it acts linearly.
+pub(crate) fn derive_salt(header: &[u8; HEADER_BYTES]) -> Option<Salt> {
+    let checksum = u32::from_le_bytes([header[4], header[5], header[6], header[7]]);
+    let compute =
+        |salt: u32| compute_checksum(Salt::Random(salt.into()), 0, &header[PREFIX_BYTES..]);
+    // Gaussian elimination. Each element has a change of the checksum, and the salt that causes it.
+    let mut basis = Vec::<(u32, u32)>::new();
+    let reduce = |basis: &[(u32, u32)], row: (u32, u32)| {
+        basis.iter().fold(row, |row, other| row.min((row.0 ^ other.0, row.1 ^ other.1)))
+    };
+    for salt in (0..32).map(|bit| 1 << bit) {
+        basis.push(reduce(&basis, (compute(salt) ^ compute(0), salt)));
+    }
+    let (remainder, salt) = reduce(&basis, (checksum ^ compute(0), 0));
+    (remainder == 0).then_some(Salt::Random(salt.into()))
+}
+
 /// Returns the payload of the header frame of a new file.
 pub(crate) fn encode_header(magic: &Magic) -> Vec<u8> {
     [&magic[..], &FORMAT_VERSION.to_le_bytes()].concat()

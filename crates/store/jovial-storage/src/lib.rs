@@ -71,6 +71,7 @@ mod source;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(fuzzing, allow(dead_code))]
 mod tests;
+mod unlisted;
 mod update;
 mod version;
 

@@ -1,7 +1,8 @@
-//! Reconstructs damaged blocks, for a key range in which each of three copies has one.
+//! Reconstructs damaged blocks, for a key range that no copy of the checkpoint has intact.
 //!
 //! Where two copies agree on a row, the updates that the third lacks are probably those of its
-//! damaged block. That is only a guess. It is used only if its encoding has the length and the
+//! damaged block. So are those that only an earlier checkpoint has, if the block has no later one.
+//! Either is only a guess. It is used only if its encoding has the length and the
 //! checksum of the damaged block, which is the test that every block passes before it is read.
 
 use std::collections::BTreeMap;
@@ -42,6 +43,10 @@ fn consolidate_sums(sums: RowSums<'_>, since: Timestamp) -> BTreeMap<Timestamp, 
 }
 
 impl Candidate {
+    fn accepts_row(&self, row: Update<'_>) -> bool {
+        self.block.may_have_key(row.key) && self.payload.len() <= self.block.handle.length as usize
+    }
+
     /// Appends the updates of `row` that both `peers` have, and that `own` lacks.
     fn add_row(
         &mut self,
@@ -50,9 +55,7 @@ impl Candidate {
         peers: [RowSums<'_>; 2],
         since: Timestamp,
     ) {
-        if !self.block.may_have_key(row.key)
-            || self.payload.len() > self.block.handle.length as usize
-        {
+        if !self.accepts_row(row) {
             return;
         }
         let [mut expected, other] = peers.map(|sums| consolidate_sums(sums, since));
@@ -68,6 +71,35 @@ impl Candidate {
             expected.retain(|timestamp, _| self.bounds.contains(*timestamp));
             own.iter().copied().collect()
         };
+        self.add_difference(row, expected, &actual);
+    }
+
+    /// Appends the updates of `row` that an earlier checkpoint has, and that `own` lacks. Either copy may
+    /// have summed those up to its since.
+    fn add_earlier_row(
+        &mut self,
+        row: Update<'_>,
+        (own, own_since): (RowSums<'_>, Timestamp),
+        (earlier, earlier_since): (RowSums<'_>, Timestamp),
+    ) {
+        if !self.accepts_row(row) {
+            return;
+        }
+        let since = if self.bounds.is_single() { own_since } else { Timestamp::MIN };
+        let floor = since.max(self.bounds.min);
+        let mut expected = consolidate_sums(earlier, floor);
+        expected.retain(|timestamp, _| *timestamp <= self.bounds.max.max(floor));
+        let last = earlier.iter().map(|(timestamp, _)| *timestamp).fold(earlier_since, Ord::max);
+        let own = Vec::from_iter(own.iter().copied().filter(|(timestamp, _)| *timestamp <= last));
+        self.add_difference(row, expected, &consolidate_sums(&own, floor));
+    }
+
+    fn add_difference(
+        &mut self,
+        row: Update<'_>,
+        expected: BTreeMap<Timestamp, i128>,
+        actual: &BTreeMap<Timestamp, i128>,
+    ) {
         for (timestamp, sum) in expected.into_iter().filter(|it| actual.get(&it.0) != Some(&it.1)) {
             let missing_sum = sum - actual.get(&timestamp).unwrap_or(&0);
             let timestamp = timestamp.clamp(self.stored_bounds.min, self.stored_bounds.max);
@@ -103,15 +135,7 @@ pub(crate) fn reconstruct_blocks(
     since: Timestamp,
     pause: impl Fn() -> Result<()>,
 ) -> Result<()> {
-    let mut unreported_bytes = 0;
-    let mut on_progress = |byte_count| {
-        unreported_bytes += byte_count;
-        if unreported_bytes < PROGRESS_INTERVAL_BYTES {
-            return Ok(());
-        }
-        unreported_bytes = 0;
-        pause()
-    };
+    let mut on_progress = pause_at_intervals(pause);
     let (mut scans, mut next_rows) = (Vec::new(), Vec::new());
     for sources in &*copies {
         let (mut reader, candidates) = scan_copy(sources, &mut on_progress)?;
@@ -134,11 +158,60 @@ pub(crate) fn reconstruct_blocks(
         }
     }
     for (sources, (_, candidates)) in copies.iter_mut().zip(scans) {
-        for Candidate { source_index, block, payload, .. } in candidates {
-            if block.matches_payload(&payload) {
-                sources[source_index].replace_block(block.handle, payload.into());
-            }
-        }
+        replace_confirmed_blocks(sources, candidates);
     }
     Ok(())
+}
+
+/// Like `reconstruct_blocks` for the sources `own`, from those of an earlier checkpoint.
+pub(crate) fn reconstruct_from_earlier_copy(
+    (own, own_since): (&mut [Source], Timestamp),
+    (earlier, earlier_since): (Vec<Source>, Timestamp),
+    pause: impl Fn() -> Result<()>,
+) -> Result<()> {
+    let mut on_progress = pause_at_intervals(pause);
+    let (mut own_reader, mut candidates) = scan_copy(own, &mut on_progress)?;
+    let (mut earlier_reader, mut own_row) =
+        (RowReader::new(vec![earlier]), own_reader.read_from_current_copy()?);
+    while let Some(earlier_row) = earlier_reader.read_from_current_copy()? {
+        let row = earlier_row.to_update();
+        while let Some(lower) = own_row.take_if(|it| (&*it.key, &*it.value) < (row.key, row.value))
+        {
+            on_progress(lower.to_update().byte_count())?;
+            own_row = own_reader.read_from_current_copy()?;
+        }
+        let same_row = own_row.as_ref().filter(|it| it.to_update().has_same_row(&row));
+        let own_sums = same_row.map_or(&[][..], |it| &it.sums);
+        for candidate in &mut candidates {
+            candidate.add_earlier_row(
+                row,
+                (own_sums, own_since),
+                (&earlier_row.sums, earlier_since),
+            );
+        }
+        on_progress(row.byte_count())?;
+    }
+    replace_confirmed_blocks(own, candidates);
+    Ok(())
+}
+
+/// Returns a function that counts bytes, and calls `pause` after each `PROGRESS_INTERVAL_BYTES`.
+fn pause_at_intervals(pause: impl Fn() -> Result<()>) -> impl FnMut(usize) -> Result<()> {
+    let mut unreported_bytes = 0;
+    move |byte_count| {
+        unreported_bytes += byte_count;
+        if unreported_bytes < PROGRESS_INTERVAL_BYTES {
+            return Ok(());
+        }
+        unreported_bytes = 0;
+        pause()
+    }
+}
+
+fn replace_confirmed_blocks(sources: &mut [Source], candidates: Vec<Candidate>) {
+    for Candidate { source_index, block, payload, .. } in candidates {
+        if block.matches_payload(&payload) {
+            sources[source_index].replace_block(block.handle, payload.into());
+        }
+    }
 }

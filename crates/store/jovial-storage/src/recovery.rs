@@ -11,6 +11,7 @@ use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileName, StoredFile};
 use crate::frame::{FORMAT_VERSION, Salt};
 use crate::manifest::read_manifest;
+use crate::unlisted::open_unlisted_version;
 use crate::version::Version;
 
 #[derive(Default)]
@@ -42,7 +43,10 @@ pub(crate) fn recover_groups(shared: &Shared) -> Result<Vec<(GroupId, Checkpoint
                 state.needs_manifest_rewrite = files.has_outdated_manifest;
             }
             Err(error @ StorageError::Corrupt { .. }) => {
-                shared.report_corruption(&group, 0, &error)
+                shared.report_corruption(&group, 0, &error);
+                let ids = manifest.retained_files.iter().map(|file| file.id);
+                let unlisted_version = open_unlisted_version(&shared.store, id, ids).map(Arc::new);
+                group.state.lock().damaged_copies.unlisted_version = unlisted_version;
             }
             Err(error) => return Err(error),
         }

@@ -3,7 +3,8 @@
 //! Replicas flush and merge by themselves, so their files differ. But at one checkpoint they have
 //! the same updates, apart from how far those at or below a since are summed. So each row is taken,
 //! with all its updates, from any one copy in which every block that may have it passes its checksum.
-//! Where there is no such copy, `reconstruction.rs` tries to restore the damaged blocks.
+//! Where there is no such copy, `reconstruction.rs` tries to restore the damaged blocks. Only that may
+//! read the copy of a lagging replica, which lacks the later updates.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::error::{Result, StorageError};
 use crate::group::{Group, GroupState};
 use crate::merge::Merge;
 use crate::policy;
-use crate::reconstruction::reconstruct_blocks;
+use crate::reconstruction::{reconstruct_blocks, reconstruct_from_earlier_copy};
 use crate::segment::Segment;
 use crate::source::Source;
 use crate::update::{TimeBounds, Update, View, split_sum};
@@ -33,6 +34,11 @@ const MAX_COPY_COUNT: usize = 2;
 pub(crate) struct DamagedCopies {
     /// From corrupt peers.
     versions: Vec<Version>,
+    /// The latest one from a peer that cannot reach the checkpoint.
+    earlier_version: Option<Version>,
+    arrival_count: usize,
+    /// The group's own files, if it has lost its manifest. They are only ever sent to a corrupt peer.
+    pub unlisted_version: Option<Arc<Version>>,
     /// The owner on which the latest merge failed, unless a copy has arrived since.
     damaged_owner: Option<Owner>,
     /// The drops and commits of stages since the checkpoint, which the group has discarded or ignored.
@@ -62,19 +68,28 @@ fn is_mergeable(state: &GroupState) -> bool {
         && state.replacement_events.is_empty()
 }
 
-/// Keeps `copy` for a merge. Fails unless the group is corrupt, and stays at the checkpoint of `copy`.
-pub(crate) fn keep_damaged_copy(state: &mut GroupState, copy: Version) -> Result<()> {
+/// Keeps `copy` for a merge, and returns the index of the group's checkpoint. Fails unless the group
+/// is corrupt, and stays at the checkpoint of `copy` or at a later one.
+pub(crate) fn keep_damaged_copy(state: &mut GroupState, copy: Version) -> Result<u64> {
     let get_position =
         |it: &Version| it.checkpoint.as_ref().map(|it| (it.index, it.metadata.clone()));
-    if !is_mergeable(state) || get_position(&copy) != get_position(&state.version) {
+    let get_index = |it: &Version| it.checkpoint.as_ref().map_or(0, |it| it.index);
+    let (index, copy_index) = (get_index(&state.version), get_index(&copy));
+    if !is_mergeable(state)
+        || copy_index >= index && get_position(&copy) != get_position(&state.version)
+    {
         return Err(StorageError::Aborted(format!(
-            "the replica is intact, or has another checkpoint than the damaged copy: copy_index={:?}",
-            copy.checkpoint.map(|it| it.index)
+            "the replica is intact, or has another checkpoint than the damaged copy: copy_index={copy_index}"
         )));
     }
-    state.damaged_copies.versions.push(copy);
-    state.damaged_copies.damaged_owner = None;
-    Ok(())
+    let copies = &mut state.damaged_copies;
+    if copy_index == index {
+        copies.versions.push(copy);
+    } else {
+        copies.earlier_version = Some(copy);
+    }
+    (copies.damaged_owner, copies.arrival_count) = (None, copies.arrival_count + 1);
+    Ok(index)
 }
 
 /// A row with all its updates.
@@ -98,12 +113,21 @@ pub(crate) struct RowReader {
     copy_index: usize,
     merge: Option<Merge>,
     previous: Option<SalvagedRow>,
+    /// The sources of an earlier checkpoint and their since, until they are used.
+    earlier_copy: Option<(Vec<Source>, Timestamp)>,
     has_reconstructed: bool,
 }
 
 impl RowReader {
     pub fn new(copies: Vec<Vec<Source>>) -> Self {
-        Self { copies, copy_index: 0, merge: None, previous: None, has_reconstructed: false }
+        Self {
+            copies,
+            copy_index: 0,
+            merge: None,
+            previous: None,
+            earlier_copy: None,
+            has_reconstructed: false,
+        }
     }
 
     /// Returns `Corrupt` if no copy can tell which row is next.
@@ -120,6 +144,15 @@ impl RowReader {
                     failure_count += 1;
                     (self.copy_index, self.merge) =
                         ((self.copy_index + 1) % self.copies.len(), None);
+                }
+                Err(StorageError::Corrupt { .. }) if self.earlier_copy.is_some() => {
+                    let earlier_copy = self.earlier_copy.take().expect("the guard has checked it");
+                    reconstruct_from_earlier_copy(
+                        (&mut self.copies[0], since),
+                        earlier_copy,
+                        &pause,
+                    )?;
+                    (failure_count, self.merge) = (0, None);
                 }
                 Err(error @ StorageError::Corrupt { .. }) if !self.has_reconstructed => {
                     let Some(copies) = self.copies.first_chunk_mut() else { return Err(error) };
@@ -166,7 +199,7 @@ fn list_sources(version: &Version, owner: Owner) -> Vec<Source> {
 fn merge_versions(
     shared: &Shared,
     group: GroupId,
-    versions: &[Version],
+    (versions, earlier_version): (&[Version], Option<&Version>),
     current_owner: &mut Option<Owner>,
     pause: impl Fn() -> bool,
 ) -> Result<Version> {
@@ -196,6 +229,8 @@ fn merge_versions(
         *current_owner = Some(owner);
         let copies = versions.iter().map(|version| list_sources(version, owner)).collect();
         let (mut reader, mut segment) = (RowReader::new(copies), Segment::default());
+        reader.earlier_copy =
+            earlier_version.map(|it| (list_sources(it, owner), it.sinces.get(owner)));
         let mut write_segment = |segment: Segment| {
             let source = Source::from_segment(Arc::new(segment), None);
             consolidator.add_owner(owner, &[source], own.sinces.get(owner))
@@ -238,7 +273,9 @@ pub(crate) fn salvage_group(
     let state = group.state.lock();
     let copies = &state.damaged_copies;
     // An intact snapshot needs the disk space more.
-    if !is_mergeable(&state) || (is_receiving && copies.versions.is_empty()) {
+    if !is_mergeable(&state)
+        || (is_receiving && copies.versions.is_empty() && copies.earlier_version.is_none())
+    {
         return Ok(());
     }
     if let Some(owner) = copies.damaged_owner {
@@ -252,10 +289,17 @@ pub(crate) fn salvage_group(
     let (generation, copy_count) = (state.generation, copies.versions.len());
     let mut versions = vec![Version::clone(&state.version)];
     versions.extend(copies.versions.iter().cloned());
+    let (earlier_version, arrival_count) = (copies.earlier_version.clone(), copies.arrival_count);
     drop(state);
     let is_needed = || pause() && group.state.lock().generation == generation;
     let mut owner = None;
-    let result = merge_versions(shared, group.id, &versions, &mut owner, is_needed);
+    let result = merge_versions(
+        shared,
+        group.id,
+        (&versions, earlier_version.as_ref()),
+        &mut owner,
+        is_needed,
+    );
 
     let mut state = group.state.lock();
     if state.generation != generation {
@@ -272,7 +316,7 @@ pub(crate) fn salvage_group(
             shared.offer_own_snapshot(group.id, state, version);
             Ok(())
         }
-        Err(error @ StorageError::Corrupt { .. }) if copies.versions.len() == copy_count => {
+        Err(error @ StorageError::Corrupt { .. }) if copies.arrival_count == arrival_count => {
             copies.damaged_owner = owner;
             if copy_count >= MAX_COPY_COUNT {
                 copies.versions.clear();

@@ -97,8 +97,11 @@ pub struct SnapshotSource {
 impl SnapshotSource {
     pub(crate) fn open(shared: Arc<Shared>, group: Arc<Group>, is_damaged: bool) -> Option<Self> {
         let state = group.state.lock();
-        let (generation, version) = (state.generation, state.version.clone());
-        if state.is_corrupt != is_damaged || version.checkpoint.is_none() {
+        let unlisted_version =
+            state.damaged_copies.unlisted_version.as_ref().filter(|_| is_damaged);
+        let (generation, version) =
+            (state.generation, unlisted_version.unwrap_or(&state.version).clone());
+        if state.is_corrupt && !is_damaged || version.checkpoint.is_none() {
             return None;
         }
         drop(state);
@@ -444,8 +447,7 @@ impl SnapshotSink {
         }
         let checkpoint = version.checkpoint.clone().expect("a manifest has a checkpoint");
         if incoming.is_damaged {
-            keep_damaged_copy(&mut self.group.state.lock(), version)?;
-            let index = checkpoint.index;
+            let index = keep_damaged_copy(&mut self.group.state.lock(), version)?;
             (self.shared.on_event)(StorageEvent::DamagedCopyReceived { group, from, index });
             return Ok(());
         }

@@ -814,7 +814,7 @@ impl Node {
             (None, true) => return self.report_snapshot(environment, group, to, false),
             (snapshot, false) => snapshot.expect("a truncated log has a durable checkpoint"),
         };
-        match environment.draw_transit(self.id, to).filter(|_| is_corrupt == is_damaged) {
+        match environment.draw_transit(self.id, to).filter(|_| is_damaged || !is_corrupt) {
             Some(transit) => {
                 let delay = transit + environment.draw_delay(SNAPSHOT_TRANSFER_TIME);
                 environment.schedule(
@@ -844,7 +844,8 @@ impl Node {
         self.disk.snapshots.contains_key(&group)
     }
 
-    /// Offers the own checkpoint as the result of a merge, if `copy` has the same one.
+    /// Offers the own checkpoint as the result of a merge, if `copy` has the same one. An earlier one
+    /// repairs nothing, since the model's damage may be in any update.
     fn receive_damaged_copy(
         &mut self,
         environment: &mut Environment,
@@ -856,14 +857,18 @@ impl Node {
             engine.groups.get(&group).is_some_and(|it| it.is_corrupt)
                 && engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group)
         });
-        let own = self
-            .disk
-            .snapshots
-            .get(&group)
-            .filter(|it| is_corrupt && it.check_same_checkpoint(copy));
-        let Some(own) = own.cloned() else { return false };
-        environment.invariants.record_coverage("merges of damaged copies");
+        let Some(own) = self.disk.snapshots.get(&group).filter(|_| is_corrupt).cloned() else {
+            return false;
+        };
         let event = StorageEvent::DamagedCopyReceived { group, from, index: own.checkpoint.index };
+        if copy.checkpoint.index < own.checkpoint.index {
+            self.push_storage_event(environment, group, event);
+            return true;
+        }
+        if !own.check_same_checkpoint(copy) {
+            return false;
+        }
+        environment.invariants.record_coverage("merges of damaged copies");
         self.push_storage_event(environment, group, event);
         self.receive_snapshot(environment, self.id, group, own)
     }

@@ -16,7 +16,10 @@ use super::message::{Append, AppendResponse, Body, Incarnation, Origin};
 use super::node_state::NodeState;
 use super::raft::{Raft, Role};
 use super::raft_core::{Corruption, RaftCore};
-use super::repair::{Repair, Replay, get_required_index, handle_snapshot_request};
+use super::repair::{
+    COPY_BACKOFF_TICKS, Repair, Replay, get_required_index, handle_snapshot_request,
+    send_damaged_copy,
+};
 use super::timing::STABLE_TICKS;
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 
@@ -210,6 +213,17 @@ impl Replica {
 
     fn handle_damaged_copy_request(&mut self, from: NodeId, requested: Position) {
         let core = &mut self.raft.core;
+        // It cannot reach that checkpoint, but its files may have the rows of the damaged blocks.
+        let is_behind = match core.corruption {
+            Corruption::None => {
+                core.checkpoints.durable_index > 0 && core.log.last().index < requested.index
+            }
+            Corruption::Data => false,
+            Corruption::Checkpoint => true,
+        };
+        if is_behind && self.repair.copy_backoff_ticks == 0 {
+            return send_damaged_copy(core, from);
+        }
         let Some(own) =
             core.get_damaged_checkpoint().filter(|_| self.repair.replay == Replay::None)
         else {
@@ -218,13 +232,7 @@ impl Replica {
         match own.index.cmp(&requested.index) {
             // The same request makes the sender replay.
             Ordering::Greater => core.send(from, Body::RequestDamagedCopy { checkpoint: own }),
-            Ordering::Equal if own == requested => {
-                if core.snapshot_recipients.insert(from) {
-                    tracing::warn!(group = %core.group, to = %from, index = own.index, "sending a damaged copy");
-                    core.storage_commands.push(StorageCommand::SendDamagedCopy { to: from });
-                }
-                core.send(from, Body::SnapshotPending);
-            }
+            Ordering::Equal if own == requested => send_damaged_copy(core, from),
             Ordering::Equal => {}
             Ordering::Less => {
                 let index = &mut self.repair.peer_checkpoint_index;
@@ -299,10 +307,17 @@ impl Replica {
             return;
         }
         let raft = &mut self.raft;
+        self.repair.copy_backoff_ticks = self.repair.copy_backoff_ticks.saturating_sub(1);
+        // A leader first waits for a successor. Without one, it may have the only data that can be repaired.
+        let has_no_successor = |leader: &Leader| {
+            let mut peers = raft.core.membership.voters.iter().filter(|it| **it != raft.core.node);
+            leader.is_settled() && !peers.any(|node| leader.is_caught_up(&raft.core, *node))
+        };
+        let other_leader = raft.get_leader().filter(|leader| *leader != raft.core.node);
         if raft.core.is_corrupt()
-            && raft.as_leader().is_none()
+            && raft.as_leader().is_none_or(has_no_successor)
             && let peers = raft.core.list_peers(raft.last_leader)
-            && let Some(source) = self.repair.tick(raft.get_leader(), &peers)
+            && let Some(source) = self.repair.tick(other_leader, &peers)
         {
             raft.core.send(source, Body::RequestSnapshot { truncated: raft.core.log.truncated() });
             if self.repair.needs_damaged_copy(source, peers.len())
@@ -369,6 +384,9 @@ impl Replica {
 
     fn handle_snapshot_sent(&mut self, to: NodeId, is_delivered: bool) {
         self.raft.core.snapshot_recipients.remove(&to);
+        if !is_delivered {
+            self.repair.copy_backoff_ticks = COPY_BACKOFF_TICKS;
+        }
         if let Role::Leader(leader) = &mut self.raft.role {
             leader.handle_snapshot_sent(to, is_delivered);
             // No follower has become able to take over by a transfer. One may still win an election.

@@ -7,7 +7,9 @@
 //! If no peer is intact, the storage engine merges the damaged copies. They must have the same
 //! checkpoint, so a replica with an earlier one first replays its log up to the other's, which reads
 //! no stored rows. A corrupt replica takes no other checkpoint, so all end up at the latest of theirs.
-//! It also replays past the drop of a collection that no copy has intact.
+//! It also replays past the drop of a collection that no copy has intact. An intact replica that is
+//! too far behind sends its earlier checkpoint, and one without a checkpoint its files, from which
+//! the engine may reconstruct a damaged block.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +19,7 @@ use super::durable::Position;
 use super::message::Body;
 use super::raft_core::RaftCore;
 use super::timing::SNAPSHOT_RETRY_TICKS;
+use crate::storage::StorageCommand;
 
 /// Chooses the peer to ask. It asks one at a time, since a second transfer would abort the first.
 #[derive(Default)]
@@ -37,6 +40,8 @@ pub struct Repair {
     pub replayed_index: u64,
     /// The latest checkpoint of a corrupt peer, which the log must reach before a replay can start.
     pub peer_checkpoint_index: u64,
+    /// The ticks for which this replica, after a failed transfer, offers no copy of another checkpoint.
+    pub copy_backoff_ticks: u32,
 }
 
 /// The replay that brings a corrupt replica's data to the checkpoint of a corrupt peer.
@@ -54,6 +59,9 @@ pub enum Replay {
 
 /// The consecutive unanswered requests after which a source that had accepted is given up.
 const MAX_UNANSWERED_REQUEST_COUNT: u32 = 3;
+
+/// Long enough for a corrupt peer to give up on this source, and to ask the next.
+pub const COPY_BACKOFF_TICKS: u32 = (MAX_UNANSWERED_REQUEST_COUNT + 2) * (SNAPSHOT_RETRY_TICKS + 1);
 
 impl Repair {
     pub fn is_in_progress(&self) -> bool {
@@ -125,4 +133,13 @@ pub fn handle_snapshot_request(
         core.checkpoints.is_due = true;
     }
     core.send(from, Body::SnapshotPending);
+}
+
+pub fn send_damaged_copy(core: &mut RaftCore, to: NodeId) {
+    if core.snapshot_recipients.insert(to) {
+        let index = core.checkpoints.durable_index;
+        tracing::warn!(group = %core.group, %to, index, "sending a copy for the repair of a corrupt peer");
+        core.storage_commands.push(StorageCommand::SendDamagedCopy { to });
+    }
+    core.send(to, Body::SnapshotPending);
 }

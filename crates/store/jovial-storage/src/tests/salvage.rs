@@ -388,3 +388,62 @@ fn merge_copies_if_one_overlapping_block_has_kept_its_checksum() {
     });
     assert_repaired(&nodes[0]);
 }
+
+/// Returns a corrupt engine with the keys 0 to 99, which has the copy of a peer that has missed those of
+/// `late_keys`. The engine has merged its files if `is_merged`.
+fn create_engine_with_earlier_copy(late_keys: std::ops::Range<u32>, is_merged: bool) -> TestEngine {
+    let [node, lagging] = [(); 2].map(|()| {
+        let node = open_engine(SimulatedDisk::new());
+        node.write_keys(0..late_keys.start, 10, 1);
+        node.write_keys(late_keys.end..100, 12, 1);
+        node.write_checkpoint(1);
+        node
+    });
+    node.write_keys(late_keys, 20, 1);
+    node.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(15))]));
+    node.write_checkpoint(2);
+    if is_merged {
+        node.compact_all().unwrap();
+        node.delete_obsolete_files();
+    }
+    damage_key(&node, 50);
+    detect_damage(&node);
+    assert!(!install_merged_copies(&node));
+    send_damaged_copy(&lagging, &node).unwrap();
+    node
+}
+
+#[test]
+fn reconstruct_a_block_from_an_earlier_checkpoint() {
+    for is_merged in [false, true] {
+        let node = create_engine_with_earlier_copy(70..90, is_merged);
+        assert!(install_merged_copies(&node), "is_merged={is_merged}");
+        assert_eq!((node.count_rows(15), node.count_rows(20)), (80, 100));
+    }
+}
+
+#[test]
+fn refuse_an_earlier_checkpoint_for_a_block_with_a_later_update() {
+    for is_merged in [false, true] {
+        let node = create_engine_with_earlier_copy(50..51, is_merged);
+        assert!(!install_merged_copies(&node), "is_merged={is_merged}");
+    }
+}
+
+#[test]
+fn reconstruct_a_block_from_the_files_of_a_damaged_manifest() {
+    let (node, peer) = (create_corrupt_engine(1, &[50]), open_engine(SimulatedDisk::new()));
+    for (index, keys) in [(1, 0..60), (2, 60..120)] {
+        peer.write_keys(keys, 10, 1);
+        peer.write_checkpoint(index);
+    }
+    let disk = peer.disk.restart_process();
+    disk.lock().get_contents(&format!("group-{GROUP}.manifest")).fill(0);
+    let peer = open_engine(disk);
+    assert!(peer.take_corruption() && peer.engine.open_snapshot(GROUP).is_none());
+    send_damaged_copy(&peer, &node).unwrap();
+    assert!(install_merged_copies(&node));
+    assert_eq!(node.count_rows(10), 100);
+    peer.delete_obsolete_files();
+    assert_eq!(list_batch_files(&peer).len(), 2);
+}

@@ -300,9 +300,10 @@ impl Cluster {
     fn deliver_damaged_copy(&mut self, from: u32, to: u32) {
         let (sender, receiver, group) = (&self.nodes[&from], &self.nodes[&to], GROUP);
         let checkpoint = receiver.checkpoint.clone().unwrap();
-        assert_eq!(sender.checkpoint.as_ref(), Some(&checkpoint));
+        let is_earlier = sender.checkpoint.as_ref().is_none_or(|it| it.index < checkpoint.index);
+        assert!(is_earlier || sender.checkpoint.as_ref() == Some(&checkpoint));
         let (index, is_mergeable) =
-            (checkpoint.index, sender.damaged_block != receiver.damaged_block);
+            (checkpoint.index, !is_earlier && sender.damaged_block != receiver.damaged_block);
         self.send_storage_event(
             from,
             StorageEvent::SnapshotSent { group, to: NodeId(to), is_delivered: true },
