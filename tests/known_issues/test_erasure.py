@@ -202,12 +202,16 @@ def test_drop_no_later_owner_of_name_after_pause_of_session(cluster, call_name):
     assert KEY in cluster.run_command("read", "acme/orders").text
 
 
-@pytest.mark.known_issue("a drop has no field that voids a copy which a proxy delivers late")
-def test_drop_no_later_owner_of_name_after_delay_in_proxy(cluster, is_control):
+@pytest.mark.parametrize("call_name", LATE_DROPS)
+def test_drop_no_later_owner_of_name_with_issue_time(cluster, call_name):
     cluster.start_store(node_count=1)
     cluster.start_session()
     cluster.run_step("collection", "create", "acme/orders")
-    reuse_dropped_name(cluster, "drop-collections")
-    if not is_control:
-        cluster.call_session("drop-collections", **LATE_DROPS["drop-collections"][0])
+    request = LATE_DROPS[call_name][0]
+    issued_at = cluster.call_step("commit")["timestamp"]
+    reuse_dropped_name(cluster, call_name)
+    later = cluster.call_step("commit")["timestamp"]
+    wait_until("1 s to pass", lambda: cluster.call_step("commit")["timestamp"] > later + 10**6)
+    assert cluster.call_session(call_name, **request, issued_at=issued_at).error == "conflict"
     assert KEY in cluster.run_command("read", "acme/orders").text
+    assert cluster.call_session(call_name, **request, issued_at=later).is_ok

@@ -102,7 +102,9 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
     wait_for_body(&session, "/metrics", "\njovial_ready 1").await;
     let mut stub = connect_session(&api_address).unwrap();
     stub.list_views(jovial_api::ListViewsRequest::default()).await.unwrap();
-    stub.drop_view(jovial_api::DropViewRequest { name: "acme/missing".into() }).await.unwrap_err();
+    stub.drop_view(jovial_api::DropViewRequest { name: "acme/missing".into(), issued_at: None })
+        .await
+        .unwrap_err();
     get_path(&Security::plaintext(), &api_address, &api_address, "/v1/commit-stream").await;
 
     let mut metrics = String::new();

@@ -446,6 +446,7 @@ class Client:
         `cascade` drops the dependent views too, and returns their names. `force` lets them fail.
         """
         request = api.DropCollectionsRequest(names=names, cascade=cascade, force=force)
+        request.issued_at = self._fetch_timestamp()
         return list(self._connection.mutate(request, api.DropCollectionsResponse).views)
 
     def rename_collection(self, name: str, new_name: str) -> None:
@@ -568,7 +569,7 @@ class Client:
 
         Raises `ConflictError` while another tenant's view reads it. `force` lets that view fail.
         """
-        drop = api.DropTenantRequest(tenant=tenant, force=force)
+        drop = api.DropTenantRequest(tenant=tenant, force=force, issued_at=self._fetch_timestamp())
         tenant_id = self._connection.mutate(drop, api.DropTenantResponse).tenant_id
         request = api.GetErasureRequest(tenant=tenant, tenant_id=tenant_id)
         while wait:
@@ -580,7 +581,8 @@ class Client:
         return []
 
     def drop_view(self, name: str) -> None:
-        self._connection.mutate(api.DropViewRequest(name=name), api.DropViewResponse)
+        request = api.DropViewRequest(name=name, issued_at=self._fetch_timestamp())
+        self._connection.mutate(request, api.DropViewResponse)
 
     def list_views(self, tenant: str = "") -> list[View]:
         """Lists the views of `tenant`, or of every tenant that the credential may see."""

@@ -591,14 +591,16 @@ class CreateCollectionsResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class DropCollectionsRequest(_message.Message):
-    __slots__ = ("names", "cascade", "force")
+    __slots__ = ("names", "cascade", "force", "issued_at")
     NAMES_FIELD_NUMBER: _ClassVar[int]
     CASCADE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     names: _containers.RepeatedScalarFieldContainer[str]
     cascade: bool
     force: bool
-    def __init__(self, names: _Optional[_Iterable[str]] = ..., cascade: _Optional[bool] = ..., force: _Optional[bool] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., cascade: _Optional[bool] = ..., force: _Optional[bool] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class DropCollectionsResponse(_message.Message):
     __slots__ = ("views",)
@@ -735,10 +737,12 @@ class ReplaceViewResponse(_message.Message):
     def __init__(self, is_replaced: _Optional[bool] = ...) -> None: ...
 
 class DropViewRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "issued_at")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class DropViewResponse(_message.Message):
     __slots__ = ()
@@ -847,12 +851,14 @@ class ListTenantsResponse(_message.Message):
     def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ...) -> None: ...
 
 class DropTenantRequest(_message.Message):
-    __slots__ = ("tenant", "force")
+    __slots__ = ("tenant", "force", "issued_at")
     TENANT_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     force: bool
-    def __init__(self, tenant: _Optional[str] = ..., force: _Optional[bool] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, tenant: _Optional[str] = ..., force: _Optional[bool] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class DropTenantResponse(_message.Message):
     __slots__ = ("tenant_id",)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use jovial_api as api;
 use jovial_client::limits::MAX_METADATA_BYTES;
-use jovial_client::{CollectionKind, CollectionSpec, Error, Result};
+use jovial_client::{
+    Collection, CollectionKind, CollectionSpec, Error, ErrorKind, Result, Timestamp,
+};
 use jovial_reconciler::{DropMode, drop_collections};
 
 use super::{check_entry_count, retry_stale_names};
@@ -14,6 +16,9 @@ use crate::session::{Session, translate_fenced};
 
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
+
+/// No caller gives up on a call, repeats it and uses its name again within this time.
+const MAX_UNCHECKED_AGE: Duration = Duration::from_secs(1);
 
 impl Session {
     pub async fn create_collections(
@@ -55,6 +60,7 @@ impl Session {
         check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
         let permit = self.take_name_memory(caller, &request.names)?;
         let collections = self.resolve_current_collections(caller, &request.names).await?;
+        self.check_issue_time(&collections, request.issued_at).await?;
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let (client, owner) = (self.client.clone(), caller.clone());
         let remove = async move {
@@ -65,6 +71,31 @@ impl Session {
         let views =
             self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropCollectionsResponse { views })
+    }
+
+    /// Fails with `conflict` if one of `collections` has got its name after `issued_at`. A recent call is not
+    /// checked, since that needs the partitions, and a drop must also work on one that refuses a collection.
+    pub(super) async fn check_issue_time(
+        &self,
+        collections: &[Collection],
+        issued_at: Option<u64>,
+    ) -> Result<()> {
+        let Some(issued_at) = issued_at.map(Timestamp) else { return Ok(()) };
+        if self.client.get_timestamp().await? <= issued_at + MAX_UNCHECKED_AGE {
+            return Ok(());
+        }
+        let descriptions = self.client.describe_collections(collections).await?;
+        for (collection, description) in collections.iter().zip(descriptions) {
+            let named_at = description.created_at.max(collection.get_name_since());
+            if named_at > issued_at {
+                let message = format!(
+                    "collection {collection} has got its name since the call was issued: \
+                     issued_at={issued_at}, named_at={named_at}"
+                );
+                return Err(Error::new(ErrorKind::Conflict, message));
+            }
+        }
+        Ok(())
     }
 
     pub async fn rename_collection(

@@ -2,7 +2,7 @@
 
 use jovial_api as api;
 use jovial_client::diagnosis::format_variant;
-use jovial_client::{ErasureProgress, Result, TenantDescription, TenantId};
+use jovial_client::{ErasureProgress, Error, ErrorKind, Result, TenantDescription, TenantId};
 
 use crate::access::Caller;
 use crate::session::{Session, translate_fenced};
@@ -36,6 +36,16 @@ impl Session {
         let permit = self.take_name_memory(caller, std::slice::from_ref(&request.tenant))?;
         // The end of the call stops this, so a change that runs late drops no later tenant.
         let id = self.client.describe_tenant(&request.tenant).await?.entry.id;
+        if let Some(issued_at) = request.issued_at {
+            let erasures = self.client.get_tenant_details(&request.tenant).await?.erasures;
+            if let Some((_, erased_at)) = erasures.iter().flatten().find(|it| it.1.0 > issued_at) {
+                let message = format!(
+                    "a tenant of this name has been erased since the call was issued: \
+                     issued_at={issued_at}, erased_at={erased_at}"
+                );
+                return Err(Error::new(ErrorKind::Conflict, message));
+            }
+        }
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let client = self.client.clone();
         let remove = async move {

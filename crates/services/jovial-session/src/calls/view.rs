@@ -79,7 +79,11 @@ impl Session {
         // The end of the call stops this, so a change that runs late drops no later view.
         let id = match self.client.resolve_current_collections(&[&request.name]).await {
             Err(error) if error.kind == ErrorKind::NotFound => None,
-            views => Some(views?[0].id()),
+            Err(error) => return Err(error),
+            Ok(views) => {
+                self.check_issue_time(&views, request.issued_at).await?;
+                Some(views[0].id())
+            }
         };
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let remove = async move {
