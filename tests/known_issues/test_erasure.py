@@ -177,14 +177,17 @@ LATE_DROPS = {
     "drop-collections": ({"names": ["acme/orders"]}, ("collection", "drop", "acme/orders")),
 }
 
+TRUNCATION = {"writes": [{"table": "acme/orders", "op": "truncate"}]}
+LATE_CALLS = {**LATE_DROPS, "commit": (TRUNCATION, ("collection", "drop", "acme/orders"))}
+
 
 def reuse_dropped_name(cluster, call_name):
-    cluster.run_step(*LATE_DROPS[call_name][1])
+    cluster.run_step(*LATE_CALLS[call_name][1])
     cluster.run_step("collection", "create", "acme/orders")
     cluster.upsert_rows("acme/orders", [KEY])
 
 
-@pytest.mark.parametrize("call_name", LATE_DROPS)
+@pytest.mark.parametrize("call_name", LATE_CALLS)
 def test_drop_no_later_owner_of_name_after_pause_of_session(cluster, call_name):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -192,7 +195,7 @@ def test_drop_no_later_owner_of_name_after_pause_of_session(cluster, call_name):
     session = cluster.processes[f"session{SESSION_INDEX}"]
     with contextlib.closing(cluster.connect_session()) as connection:
         session.send_signal(signal.SIGSTOP)
-        body = json.dumps(LATE_DROPS[call_name][0])
+        body = json.dumps(LATE_CALLS[call_name][0])
         connection.request("POST", f"/v1/{call_name}", body, {"grpc-timeout": "2S"})
         # The caller's deadline passes.
         time.sleep(2)

@@ -132,8 +132,9 @@ def test_restore_no_key_of_erased_tenant(cluster, successor):
     assert cluster.run_command("read", "billing/_idempotency").error == "not_found"
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_restore_nothing_into_later_tenant_with_erased_name(cluster, is_restored):
+@pytest.mark.parametrize("successor", ["created", "moved_in", "restored"])
+def test_restore_nothing_into_later_tenant_with_erased_name(cluster, successor):
+    is_restored = successor == "restored"
     cluster.start_store(node_count=1)
     cluster.run_step("collection", "create", ORDERS, "acme/items", LEDGER)
     view = ("billing/report", "--cluster", "c1", "--op", "union", "--input", ORDERS)
@@ -143,6 +144,8 @@ def test_restore_nothing_into_later_tenant_with_erased_name(cluster, is_restored
     cluster.run_step("tenant", "drop", "acme", "--wait")
     if is_restored:
         cluster.run_step("restore", backup, "--collection", ORDERS)
+    elif successor == "moved_in":
+        cluster.run_step("restore", backup, "--collection", LEDGER, "--as", ORDERS)
     else:
         cluster.run_step("collection", "create", ORDERS)
     restore = cluster.run_command("restore", backup, "--tenant", "billing")
@@ -150,6 +153,20 @@ def test_restore_nothing_into_later_tenant_with_erased_name(cluster, is_restored
     assert len(cluster.run_step("view", "list").lines) == int(is_restored)
     restore = cluster.run_command("restore", backup, "--collection", "acme/items")
     assert restore.error == (None if is_restored else "already_exists")
+
+
+def test_restore_keys_of_tenant_that_was_erased_and_restored(cluster):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    commit = {"idempotency_key": "billing/key", "writes": [build_write(ORDERS)]}
+    cluster.call_step("commit", **commit)
+    backup = take_backup(cluster, "backup")
+    cluster.run_step("tenant", "drop", "billing", "--wait")
+    cluster.run_step("collection", "drop", ORDERS)
+    for name in (LEDGER, ORDERS):
+        cluster.run_step("restore", backup, "--collection", name)
+    assert cluster.call_session("commit", **commit).error == "compacted"
 
 
 def test_keep_keys_in_full_restore_after_copy_of_one_table(cluster):

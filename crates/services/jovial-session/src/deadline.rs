@@ -41,9 +41,20 @@ const QUERY_CALLS: &[&str] = &[
     "add_holds",
 ];
 
-/// The calls that act on whatever has a name when they run. Their callers may repeat them after a timeout
-/// and use the name again, so their timeouts include the time that they may have waited for a stalled session.
+/// The calls that change whatever has a name when they run. Their callers may repeat them after a timeout
+/// and use the name again, so they are refused if they may have waited past their timeouts for a stalled session.
 const NAME_CALLS: &[&str] = &[
+    "commit",
+    "commit_stream",
+    "commit_ordered",
+    "get_outcome",
+    "set_metadata",
+    "open_writer",
+    "create_collections",
+    "create_view",
+    "replace_view",
+    "create_savepoint",
+    "advance_savepoint",
     "drop_collections",
     "drop_view",
     "drop_savepoint",
@@ -65,15 +76,13 @@ pub async fn enforce_deadline(
         ));
         return refuse_call(request, error).await;
     }
-    let (name, mut start) = (find_call_name(request.uri().path()), Instant::now());
+    let (name, now) = (find_call_name(request.uri().path()), Instant::now());
     if name.is_some_and(|it| NAME_CALLS.contains(&it)) {
-        let now = start;
-        start = session.stalls.get_earliest_arrival(now);
-        if now - start > timeout.unwrap_or(session.client.timeout()) {
+        let max_age = now.saturating_duration_since(session.stalls.get_earliest_arrival(now));
+        if max_age > timeout.unwrap_or(session.client.timeout()) {
             let message = format!(
                 "the call may have arrived while the session was stalled, longer ago than its timeout: \
-                 max_age={:?}",
-                now - start
+                 max_age={max_age:?}"
             );
             return refuse_call(request, Error::new(ErrorKind::Unavailable, message)).await;
         }
@@ -82,7 +91,7 @@ pub async fn enforce_deadline(
     let encode_error = get_error_encoder(&request);
     let is_query = name.is_none_or(|it| QUERY_CALLS.contains(&it));
     let kind = if is_query { ErrorKind::Unavailable } else { ErrorKind::Indeterminate };
-    let deadline = start + timeout.min(MAX_TIMEOUT);
+    let deadline = now + timeout.min(MAX_TIMEOUT);
     let response = timeout_at(deadline, Client::run_with_deadline(deadline, next.run(request)));
     response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
 }

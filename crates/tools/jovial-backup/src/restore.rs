@@ -32,7 +32,9 @@ use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
 };
-use crate::later_tenants::{check_restored_tenants, find_later_tenants, get_tenant};
+use crate::later_tenants::{
+    check_restored_tenants, find_later_tenants, get_tenant, record_restored_tenants,
+};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 use crate::saved_keys::{OmittedKeys, add_saved_keys};
@@ -233,6 +235,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
+        Box::pin(record_restored_tenants(&leadership, backup, &later_tenants)).await?;
         mark_superseded_keys(&leadership, backup, &collections).await?;
         add_saved_keys(&leadership, backup, &collections).await?;
         let quotas = restore.select_quotas().await?;

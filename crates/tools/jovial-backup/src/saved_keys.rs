@@ -14,7 +14,7 @@ use crate::idempotency::{
     CommitRecord, MAX_BATCH_KEYS, SUPERSEDED_FIELD, decode_commit, is_key_record,
     is_saved_key_table, set_field,
 };
-use crate::later_tenants::{get_tenant, is_erased_since};
+use crate::later_tenants::{find_erased_tenant, get_tenant};
 use crate::load::retry_overloaded;
 use crate::publication::RestoredCollection;
 
@@ -104,11 +104,11 @@ pub(crate) async fn add_saved_keys(
     Ok(())
 }
 
-/// Returns whether `tenant` has no recorded erasure since `backup`, and has a collection that precedes that in
-/// its cluster or that was restored. Any other may be erased, or a new one of that name, which inherits no key.
+/// Returns whether `tenant` is the saved one. Without a record of its erasure, it needs a collection that precedes
+/// `backup` in its cluster, or that was restored. Any other may be a new one of that name, which inherits no key.
 async fn is_saved_tenant(client: &Client, backup: &Backup, tenant: &str) -> Result<bool> {
-    if is_erased_since(client, backup, tenant).await? {
-        return Ok(false);
+    if let Some(erased) = find_erased_tenant(client, backup, tenant).await? {
+        return Ok(erased.is_restored);
     }
     let is_same_cluster = backup.manifest.cluster_id == Some(client.get_cluster_id());
     let collections = match client.list_collections(Some(tenant)).await {
