@@ -172,6 +172,24 @@ def test_keep_other_holds_when_lease_that_delays_erasure_is_revoked(cluster, is_
         assert client.read("shop/orders", timestamp=hold.timestamp).rows == []
 
 
+def test_end_slow_read_of_dropped_tenant(cluster):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders", map(str, range(4000)), "v" * 10_000)
+    with contextlib.closing(cluster.connect_session()) as connection:
+        # The hold keeps the session from ending a stream that is not read.
+        hold = cluster.call_step("acquire-hold", collections=["acme/orders"])
+        renewal = {"hold": hold["hold"]}
+        cluster.repeat_in_background(lambda: cluster.call_session("renew-hold", **renewal), 1)
+        request = {"targets": [{"collection": "acme/orders"}], "timestamp": hold["timestamp"]}
+        connection.request("POST", "/v1/read", json.dumps(request))
+        response = connection.getresponse()
+        require_condition(response.status == 200, "the read has failed")
+        cluster.run_step("tenant", "drop", "acme")
+        assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
+
+
 LATE_DROPS = {
     "drop-tenant": ({"tenant": "acme"}, ("tenant", "drop", "acme", "--wait")),
     "drop-collections": ({"names": ["acme/orders"]}, ("collection", "drop", "acme/orders")),

@@ -35,8 +35,8 @@ fn get_copies_table_spec() -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/copies"))
 }
 
-/// Returns the copies of the definitions in `records`, each direct one before those of its readers.
-fn derive_copies(records: &[DefinitionRecord]) -> Vec<CopyRecord> {
+/// Returns the `recorded` copies and the direct ones of the definitions in `records`, and then those of their readers.
+fn derive_copies(records: &[DefinitionRecord], recorded: &[CopyRecord]) -> Vec<CopyRecord> {
     let edges =
         records.iter().flat_map(|it| it.iter_inputs().map(|input| (&it.view.output, input)));
     let edges = Vec::from_iter(edges);
@@ -44,7 +44,8 @@ fn derive_copies(records: &[DefinitionRecord]) -> Vec<CopyRecord> {
         .iter()
         .copied()
         .filter(|(view, input)| get_tenant(&view.name) != get_tenant(&input.name));
-    let mut copies = Vec::from_iter(foreign);
+    let mut copies =
+        Vec::from_iter(recorded.iter().map(|it| (&it.view, &it.origin)).chain(foreign));
     if copies.is_empty() {
         return Vec::new();
     }
@@ -67,8 +68,8 @@ fn derive_copies(records: &[DefinitionRecord]) -> Vec<CopyRecord> {
     copies.into_iter().map(create_record).collect()
 }
 
-/// Records the copies of all definitions, and retracts those of deleted views. It does not use the table
-/// if no view reads another tenant.
+/// Records the copies of all definitions, and retracts those of deleted views. It does not create the table
+/// unless a view reads another tenant.
 pub(crate) async fn record_copies(lease: &Lease) -> Result<()> {
     match Box::pin(update_copies(lease)).await {
         // A node of release 0.6.0 denies the table to a session.
@@ -82,13 +83,13 @@ pub(crate) async fn record_copies(lease: &Lease) -> Result<()> {
 
 async fn update_copies(lease: &Lease) -> Result<()> {
     let (client, spec) = (lease.client(), get_copies_table_spec());
-    let copies = derive_copies(&read_outlines(client, None).await?);
-    if copies.is_empty() {
-        return Ok(());
-    }
-    let mut missing = BTreeMap::from_iter(copies.into_iter().map(|it| (it.get_key(), it)));
+    let records = read_outlines(client, None).await?;
     let mut former: Vec<CopyRecord> = read_records(client, &spec.name).await?;
-    former.retain(|it| missing.remove(&it.get_key()).is_none());
+    let copies = derive_copies(&records, &former).into_iter();
+    let mut missing = BTreeMap::from_iter(copies.map(|it| (it.get_key(), it)));
+    former.iter().for_each(|it| drop(missing.remove(&it.get_key())));
+    let defined_ids = BTreeSet::from_iter(records.iter().map(|record| record.view.output.id));
+    former.retain(|it| !defined_ids.contains(&it.view.id));
     let ids = Vec::from_iter(former.iter().map(|it| it.view.id));
     let former = former.iter().zip(client.get_catalog_entries(&ids).await?);
     let deleted = former.filter(|(_, entry)| entry.is_none());
@@ -113,8 +114,9 @@ async fn update_copies(lease: &Lease) -> Result<()> {
 /// Lists the copies of the rows of `tenant`. Their views may be hidden, dropped or deleted.
 pub(crate) async fn list_copies(client: &Client, tenant: &str) -> Result<Vec<CopyRecord>> {
     // A copy is recorded before its definition ends, so this order misses none.
-    let mut copies = derive_copies(&read_outlines(client, None).await?);
-    copies.extend(read_records(client, &get_copies_table_spec().name).await?);
+    let records = read_outlines(client, None).await?;
+    let recorded = read_records(client, &get_copies_table_spec().name).await?;
+    let mut copies = derive_copies(&records, &recorded);
     copies.retain(|it| get_tenant(&it.origin.name) == tenant);
     Ok(copies)
 }
@@ -135,7 +137,11 @@ mod tests {
             DefinitionRecord::new(view)
         };
         let records = [(1, &[0, 0][..]), (2, &[1]), (3, &[2]), (5, &[4])].map(create_record);
-        let keys = Vec::from_iter(derive_copies(&records).iter().map(CopyRecord::get_key));
+        let keys = Vec::from_iter(derive_copies(&records, &[]).iter().map(CopyRecord::get_key));
         assert_eq!(keys, ["a/1", "b/3", "a/2"]);
+        // The definition by which collection 4 has read tenant `a` has ended.
+        let (view, origin) = (records[3].view.inputs[0].clone(), records[0].view.inputs[0].clone());
+        let copies = derive_copies(&records[3..], &[CopyRecord { view, origin }]);
+        assert_eq!(Vec::from_iter(copies.iter().map(CopyRecord::get_key)), ["a/4", "a/5"]);
     }
 }

@@ -13,6 +13,7 @@ use jovial_client::{
 use super::history::{apply_history_versions, list_history_versions};
 use super::listen::ListenForwarder;
 use super::page::{Page, PageBuilder};
+use super::tenant::wait_for_tenant_drop;
 use super::{
     ResponseStream, check_entry_count, count_key_bytes, retry_stale_names, to_key_range,
     to_read_time,
@@ -171,14 +172,22 @@ impl Session {
         let Some(excess_bytes) = excess_bytes else { return Ok(first.boxed()) };
         let page_permit =
             self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes + excess_bytes)?;
+        let names = request.targets.iter().filter_map(|it| it.collection.split_once('/'));
+        let (client, tenants) = (self.client.clone(), names.map(|it| it.0.to_owned()).collect());
         let mut responses =
             first.chain(pages.map_ok(move |(page, _)| to_response(page, Default::default())));
         Ok(self.spawn_stream(caller, self.streams.take_units(caller, 1)?, async move |sender| {
             let _permit = page_permit;
-            while let Some(response) = responses.try_next().await? {
-                sender.send_held_message(response, Some(timestamp)).await?;
+            let send_pages = async {
+                while let Some(response) = responses.try_next().await? {
+                    sender.send_held_message(response, Some(timestamp)).await?;
+                }
+                Ok(())
+            };
+            tokio::select! {
+                result = send_pages => result,
+                error = Box::pin(wait_for_tenant_drop(&client, &tenants)) => Err(error),
             }
-            Ok(())
         }))
     }
 

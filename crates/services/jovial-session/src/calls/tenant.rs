@@ -1,11 +1,32 @@
 //! The calls on tenants.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use jovial_api as api;
 use jovial_client::diagnosis::format_variant;
-use jovial_client::{ErasureProgress, Error, ErrorKind, Result, TenantDescription, TenantId};
+use jovial_client::{
+    Client, ErasureProgress, Error, ErrorKind, Result, TenantDescription, TenantId, TenantState,
+};
 
 use crate::access::Caller;
 use crate::session::{Session, translate_fenced};
+
+const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns `not_found` once one of `tenants` is dropped. The hold of a slow read would delay its erasure.
+pub(super) async fn wait_for_tenant_drop(client: &Client, tenants: &BTreeSet<String>) -> Error {
+    loop {
+        tokio::time::sleep(DROP_CHECK_INTERVAL).await;
+        for tenant in tenants {
+            let description = client.describe_tenant(tenant).await;
+            if description.is_ok_and(|it| it.entry.state != TenantState::Active) {
+                let message = format!("the tenant was dropped during the read: tenant={tenant:?}");
+                return Error::new(ErrorKind::NotFound, message);
+            }
+        }
+    }
+}
 
 impl Session {
     pub async fn list_tenants(
