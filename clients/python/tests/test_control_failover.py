@@ -2,15 +2,18 @@
 
 import contextlib
 import signal
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from conftest import REPOSITORY, WAIT_TIMEOUT_SECS, Cluster, start_cluster, wait_until
 
 import jovial
+from jovial import _connection
 
 TABLE, OUTPUT = "t/table", "t/count"
 
@@ -124,3 +127,16 @@ def test_give_up_lease_that_its_session_cannot_renew() -> None:
                 for address in cluster.store:
                     cluster.signal_processes([address], signal.SIGCONT)
         assert client.open_lease("second").campaign(role, timeout=WAIT_TIMEOUT_SECS).epoch > epoch
+
+
+def test_send_creation_to_next_session_after_refused_connection(
+    cluster: Cluster, table: str
+) -> None:
+    with socket.socket() as unlistening:
+        unlistening.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{unlistening.getsockname()[1]}", cluster.sessions[0]]
+        # The first session stops listening just after its health check.
+        skip_check = mock.patch.object(_connection.Connection, "find_live_session")
+        with jovial.Client(addresses) as client, skip_check:
+            client.create_collections(f"{table}-created")
+            client.drop_collections(f"{table}-created")

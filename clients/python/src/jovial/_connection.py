@@ -61,6 +61,7 @@ STUB_KINDS_BY_PATH = {
 # Its request is encoded as `Empty` is, and its response as `Int32Value`.
 HEALTH_PATH = "/grpc.health.v1.Health/Check"
 HEALTH_SERVING = 1
+CONNECT_FAILURE_PREFIX = "failed to connect to all addresses"
 LISTEN_STARTED_HEADER = "jovial-listen-started"
 
 CHANNEL_OPTIONS = [
@@ -80,8 +81,17 @@ CHANNEL_OPTIONS = [
 ]
 
 
+def _is_connect_failure(error: grpc.RpcError) -> bool:
+    """Returns whether the channel failed the call for lack of a connection, so no session got it.
+
+    gRPC repeats a call on a new connection only if it knows that the server has not processed it.
+    """
+    is_unavailable = error.code() == grpc.StatusCode.UNAVAILABLE
+    return is_unavailable and (error.details() or "").startswith(CONNECT_FAILURE_PREFIX)
+
+
 def translate_error(error: grpc.RpcError) -> JovialError:
-    """A failure without the session's trailer says nothing about the outcome."""
+    """A failure without the session's trailer says nothing about the outcome of a sent call."""
     trailers: dict[str, Any] = dict(error.trailing_metadata() or ())  # type: ignore[arg-type]
     message = error.details() or ""
     if error_type := ERRORS_BY_KIND.get(trailers.get("jovial-error-kind", "")):
@@ -89,6 +99,8 @@ def translate_error(error: grpc.RpcError) -> JovialError:
         return error_type(message, None if retry_after_ms is None else int(retry_after_ms) / 1000)
     if error.code() in (grpc.StatusCode.OUT_OF_RANGE, grpc.StatusCode.UNIMPLEMENTED):
         return InvalidError(message)
+    if _is_connect_failure(error):
+        return UnavailableError(f"no connection to the session: {message}")
     return IndeterminateError(f"no answer from the session: {error.code().name}: {message}")
 
 
@@ -226,7 +238,9 @@ class Session:
     def handle_failure(self, failure: grpc.RpcError) -> JovialError:
         """Returns the error of a failed call, and has the next call try another session."""
         error = translate_error(failure)
-        if failure.code() == grpc.StatusCode.UNAVAILABLE and isinstance(error, IndeterminateError):
+        if _is_connect_failure(failure) or (
+            failure.code() == grpc.StatusCode.UNAVAILABLE and isinstance(error, IndeterminateError)
+        ):
             self._has_lost_connection = True
         if isinstance(error, TRANSIENT_ERRORS):
             self._connection.leave_session(self)
