@@ -40,6 +40,37 @@ impl Fixture {
 }
 
 #[tokio::test]
+async fn name_the_view_whose_replacement_a_recovery_has_undone() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    let (client, lease) = (&fixture.fleet.client, &fixture.fleet.lease);
+    let list_named_views = || {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_jovial"));
+        command.args(["--json", "recover", "accept", "system/views", "--accept-risk"]);
+        let output =
+            command.env("JOVIAL_STORE", fixture.fleet.cluster.addresses().join(",")).output();
+        let lines =
+            serde_json::Deserializer::from_slice(&output.as_ref().unwrap().stdout).into_iter();
+        let lines: Vec<serde_json::Value> = lines.collect::<Result<_, _>>().unwrap();
+        assert_eq!(lines[0]["table"], "system/views");
+        Vec::from_iter(lines[1..].iter().map(|line| line["reverted_view"].clone()))
+    };
+    let table = client.resolve_collection("system/views").await.unwrap();
+    let targets = [ReadTarget::all(&table)];
+    let earlier = client.read(&targets, ReadTime::Latest).await.unwrap();
+    fixture.replace_view("count", &["t/input", "t/input"]).await.unwrap();
+    assert!(list_named_views().is_empty());
+
+    let undo = lease.read_then_write(&targets, |later, transaction| {
+        later.rows(0).for_each(|row| transaction.write(&table, row.key, row.value, -row.diff));
+        earlier.rows(0).for_each(|row| transaction.write(&table, row.key, row.value, row.diff));
+        Ok(())
+    });
+    undo.await.unwrap();
+    assert_eq!(list_named_views(), ["t/view"]);
+}
+
+#[tokio::test]
 async fn emit_only_the_difference_to_listeners_and_dependent_views() {
     let mut fixture = Fixture::start().await;
     fixture.start_replicas(2).await;

@@ -12,6 +12,7 @@ use jovial_types::{Error, ErrorKind};
 use serde_json::json;
 
 use super::losses::LossCheck;
+use super::reverted_views::print_reverted_views;
 use super::{VIEWS_TABLE_NAME, format_groups, reassign_views};
 use crate::commands::store::create_admin_client;
 use crate::options::GlobalOptions;
@@ -95,6 +96,7 @@ pub async fn accept_collections(arguments: AcceptArgs, options: &GlobalOptions) 
     }
     if names.iter().any(|name| name == VIEWS_TABLE_NAME) {
         reassign_views(&client).await;
+        print_reverted_views(&client, check, options).await;
     }
     Ok(())
 }

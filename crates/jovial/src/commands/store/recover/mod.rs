@@ -4,6 +4,7 @@ mod accept;
 mod losses;
 mod plan;
 mod quorum;
+mod reverted_views;
 mod vouch;
 
 use std::time::Duration;
