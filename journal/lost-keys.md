@@ -40,3 +40,7 @@ On a refused table, a generated key takes three calls in place of one. In one ru
 
 A restored table has no loss, so a backup saves the marks, and the restore turns them into rows. For keys that is one record for the whole tenant, which expires like a key.
 For imports it is one entry of progress for each table.
+
+A marker needs a table of records that the restore loads. So from cluster version 7 the restored table also keeps its `shared_loss_end`, which counts against a table of records that was rebuilt or
+created since. That did not replace the markers. They are exact, where the kept end would refuse imports whose progress was intact. They work before the finalization, and they spare a session the
+description of each table that a restored key table's commits write.

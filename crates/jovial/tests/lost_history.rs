@@ -457,4 +457,44 @@ async fn refuse_unknown_keys_and_imports_whose_rows_a_recovery_may_have_kept_alo
         let message = import("orphan").expect_error("compacted");
         import(message.rsplit(' ').next().unwrap()).expect_success();
     }
+    check_repeats_without_record_tables(&fleet, &file).await;
+}
+
+/// Restores `t/input`, which has orphans, and `t/beside`, which has none, from a backup that lacks every table of
+/// records, as if the catalog had lost their creation.
+async fn check_repeats_without_record_tables(old: &Fleet, file: &str) {
+    let commit_line = |fleet: &Fleet, table: &str, options: &[&str]| {
+        let stream = format!("{table}-stream");
+        let mut command = create_command(&[&["commit", "--stream", &stream], options].concat());
+        command.env("JOVIAL_STORE", fleet.cluster.addresses().join(","));
+        let write = serde_json::json!({"writes": [{"table": table, "key": "line", "value": ""}]});
+        run_command(command, &write.to_string())
+    };
+    let backup = old.cluster.directory().join("later-backup").display().to_string();
+    run_jovial(old, &["collection", "drop", "t/_idempotency", "t/_imports"]).expect_success();
+    run_jovial(old, &["backup", &backup, "--tenant", "t"]).expect_success();
+    let mut new = start_fleet_with_nodes(1).await;
+    run_jovial(&new, &["restore", &backup]).expect_success();
+    let (_, session) = new.spawn_session(&[]).await.unwrap();
+    let commit = async |table: &str, key: &str| {
+        let writes = vec![api::Write { table: table.into(), ..Default::default() }];
+        let request = api::CommitRequest { writes, idempotency_key: key.into(), ..<_>::default() };
+        session.clone().commit(request).await.map_err(|status| status.message().to_owned())
+    };
+    commit("t/beside", "t/new").await.unwrap();
+    for (table, key) in [("t/input", "t/orphan"), ("t/beside", "other/unsaved")] {
+        let message = commit(table, key).await.unwrap_err();
+        assert!(message.contains("may have lost the idempotency_key"), "{key}: {message}");
+    }
+    run_jovial(&new, &["import", "t/beside", file]).expect_success();
+    run_jovial(&new, &["import", "t/input", file, "--label", "orphan"]).expect_error("compacted");
+    commit_line(&new, "t/beside", &[]).expect_success();
+    for _ in 0..2 {
+        commit_line(&new, "t/input", &[]).expect_error("fenced");
+    }
+    run_jovial(&new, &["collection", "drop", "t/input-stream"]).expect_success();
+    run_jovial(&new, &["collection", "create", "t/input-stream"]).expect_success();
+    commit_line(&new, "t/input", &[]).expect_error("compacted");
+    commit_line(&new, "t/input", &["--accept-loss"]).expect_success();
+    commit_line(&new, "t/input", &[]).expect_success();
 }

@@ -156,6 +156,22 @@ fn refuse_new_table_only_if_the_catalog_lacks_the_history_of_a_restored_stream()
 }
 
 #[test]
+fn refuse_name_of_an_erased_tenant_only_for_a_stream_that_may_have_written_it() {
+    let cluster = TestCluster::start(1);
+    let commit = |stream: &str, count| {
+        let lines = join_lines((0..count).map(build_line));
+        cluster.run_with_input(&["commit", "--stream", stream], lines)
+    };
+    cluster.run(&["collection", "create", "a/t"]);
+    commit("other/stream", 1).expect_success();
+    cluster.run(&["tenant", "drop", "a", "--wait"]);
+    commit("a/stream", 0).expect_success();
+    cluster.run(&["collection", "create", "a/t"]);
+    assert_eq!(commit("a/stream", 1).expect_success().len(), 1);
+    commit("other/stream", 2).expect_error("fenced");
+}
+
+#[test]
 fn refuse_restored_table_of_a_stream_that_has_no_opening() {
     let cluster = TestCluster::start(1);
     let backup = cluster.directory().join("backup").display().to_string();

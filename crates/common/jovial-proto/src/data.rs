@@ -258,6 +258,9 @@ pub enum Mutation {
     ///
     /// `name_version` is as in [`HoldNameVersions`]. With it, a rename fences the generation even if it is derived.
     ShareWriter { source: CollectionId, generation: u64, name_version: Option<u64> },
+    /// Gives a hidden table the [`CollectionDescription::shared_loss_end`] that it had in a backup. Needs
+    /// an operator, and cluster version 7. Returns `Done`.
+    RestoreLoss { collection: CollectionId, shared_loss_end: Timestamp },
 }
 
 impl Mutation {
@@ -386,7 +389,8 @@ pub struct CollectionDescription {
     /// Identifies the collection's history among those of every cluster. A drop and a create, a restore
     /// or a forced recovery starts another. It is never 0, and is below 2^53.
     pub history_version: u64,
-    /// A source is read without its history version only from this time to the present.
+    /// A source is read without its history version only from this time to the present. For a table
+    /// that was not restored, an erased tenant may have had its name until then.
     pub unversioned_since: Timestamp,
     /// This cluster knows that the name had, or may have had, another history.
     pub is_replacement: bool,
@@ -414,7 +418,7 @@ pub struct CollectionDescription {
     /// off-timeline upper.
     pub change_log: Option<Box<CollectionChangeLog>>,
     /// The end of the latest lost interval in which the table has a commit that also wrote the lost
-    /// partition. If this is `None`, only `lost_until` bounds that.
+    /// partition, also before a restore. If this is `None`, only `lost_until` bounds that.
     pub shared_loss_end: Option<Timestamp>,
 }
 

@@ -46,6 +46,12 @@ pub struct TableOrigin {
     /// When the table was created, if a forced recovery may have lost an earlier one of its name.
     #[serde(default)]
     pub recreated_at: Timestamp,
+    /// The result of [`Self::get_unrecorded_end`] in the backup that the table was restored from.
+    #[serde(default)]
+    pub restored_loss_end: Timestamp,
+    /// An erased tenant may have had the name before this time, or `MIN`.
+    #[serde(default)]
+    pub erased_until: Timestamp,
 }
 
 /// Only `lost_until` bounds an end that a backup lacks.
@@ -151,12 +157,31 @@ impl TableOrigin {
 
     /// Returns a time above each record of this table that a forced recovery may have lost, or `MIN`.
     pub fn get_record_loss_end(&self) -> Timestamp {
-        self.rebuilt_until.max(self.recreated_at)
+        self.rebuilt_until.min(self.lost_until).max(self.recreated_at)
     }
 
     /// Returns a time above each *orphan* of this table, or `MIN` if it has none. An orphan is a commit
-    /// that a forced recovery has kept here, and whose record in `record_table` it has lost.
+    /// that a forced recovery has kept here, and whose record in `record_table` it has lost. The recovery
+    /// may precede this table's backup. A restored `record_table` has a marker for those orphans.
     pub fn get_orphan_end(&self, record_table: &Self) -> Timestamp {
+        let restored_end = self.restored_loss_end.min(record_table.get_record_loss_end());
+        self.get_own_orphan_end(record_table).max(restored_end)
+    }
+
+    /// Like [`Self::get_orphan_end`], if the recovery may have lost the records' whole table.
+    pub fn get_unrecorded_end(&self) -> Timestamp {
+        self.shared_loss_end.min(self.lost_until).max(self.restored_loss_end)
+    }
+
+    /// Returns a time above each commit of this table's backup whose key is missing from another tenant's
+    /// `key_table`, or `MIN`. A restore adds such keys only if its backup has them, and their tenant exists.
+    pub fn get_foreign_orphan_end(&self, key_table: &Self) -> Timestamp {
+        let end = self.created_at.min(key_table.get_record_loss_end());
+        if self.is_restored { end } else { Timestamp::MIN }
+    }
+
+    /// Like [`Self::get_orphan_end`], for only the recoveries since this table's creation or restore.
+    pub fn get_own_orphan_end(&self, record_table: &Self) -> Timestamp {
         let end = self.shared_loss_end.min(self.get_separate_loss_end(record_table));
         let end = match record_table.recreated_at >= end {
             true => end,
@@ -189,20 +214,26 @@ impl TableOrigin {
         let is_replacement = match written {
             WrittenHistory::Id(_) => has_later_name || !is_later_restore,
             WrittenHistory::Name => has_later_name,
-            WrittenHistory::AnyOwner => has_later_name && self.is_name_reused,
+            WrittenHistory::AnyOwner => {
+                has_later_name && (self.is_name_reused || self.erased_until > timestamp)
+            }
         };
         is_replacement.then_some(CommitLoss::Replacement)
     }
 }
 
 /// Returns an origin that lacks what only the catalog knows.
-fn build_origin(table: &Collection, description: &CollectionDescription) -> TableOrigin {
+pub(crate) fn build_origin(table: &Collection, description: &CollectionDescription) -> TableOrigin {
     let CollectionDescription { since, created_at, lost_until, is_replacement, .. } = *description;
     // Only a restore creates a hidden table, which is what `is_derived` records.
     let is_restored = description.is_derived;
     // A table that only shared a commit with a rebuilt partition has no gap. A gap below `since` is forgotten.
     let gap_ends = description.gaps.iter().map(|(_, end)| *end).filter(|end| *end > created_at);
     let rebuilt_until = gap_ends.chain((since >= lost_until).then_some(lost_until)).max();
+    // A later recovery raises the end that the restore has set.
+    let restored_loss_end = description.shared_loss_end.filter(|_| is_restored);
+    let erased_until = Some(description.unversioned_since)
+        .filter(|since| !is_restored && *since > Timestamp::TIMELINE_START);
     TableOrigin {
         id: table.id(),
         created_at,
@@ -215,6 +246,8 @@ fn build_origin(table: &Collection, description: &CollectionDescription) -> Tabl
         shared_loss_end: description.shared_loss_end.unwrap_or(lost_until),
         rebuilt_until: rebuilt_until.unwrap_or_default(),
         recreated_at: if is_replacement && !is_restored { created_at } else { Timestamp::MIN },
+        restored_loss_end: restored_loss_end.unwrap_or_default().min(created_at),
+        erased_until: erased_until.unwrap_or_default(),
     }
 }
 

@@ -20,6 +20,8 @@ const KEY_TABLE: TableOrigin = TableOrigin {
     shared_loss_end: Timestamp::MIN,
     rebuilt_until: Timestamp::MIN,
     recreated_at: Timestamp::MIN,
+    erased_until: Timestamp::MIN,
+    restored_loss_end: Timestamp::MIN,
 };
 
 struct Commit {

@@ -22,7 +22,7 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
-use crate::import::{ProgressReader, is_progress_table, rebase_progress};
+use crate::import::{ProgressReader, is_progress_table, mark_missing_progress, rebase_progress};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -127,10 +127,11 @@ pub(crate) fn complete_records(
         kept.extend((!is_only_progress).then_some(record));
     }
     for record in &mut kept {
-        if let Some(origin) = record.origin
-            && let Some((progress_origin, progress)) = imports.get(&get_tenant(record))
-        {
+        let Some(origin) = record.origin else { continue };
+        if let Some((progress_origin, progress)) = imports.get(&get_tenant(record)) {
             record.imports = rebase_progress(progress.get(&origin.id), &origin, progress_origin);
+        } else if record.is_data_table() {
+            record.imports = mark_missing_progress(&origin);
         }
     }
     let tables =

@@ -87,7 +87,7 @@ pub async fn import_file(
         let (table, progress_table) = (&origins[0], &origins[1]);
         anyhow::Ok((
             table.get_separate_loss_end(progress_table),
-            table.get_orphan_end(progress_table),
+            table.get_own_orphan_end(progress_table),
         ))
     };
     let (table, progress_table, (loss_end, orphan_end)) =
@@ -327,10 +327,17 @@ pub(crate) fn rebase_progress(
     };
     let rebased = progress.into_iter().flatten().map(|(id, row_count)| (rebase_id(id), *row_count));
     let mut rebased = BTreeMap::from_iter(rebased);
-    if let Timestamp(orphan_end @ 1..) = table.get_orphan_end(progress_table) {
+    if let Timestamp(orphan_end @ 1..) = table.get_own_orphan_end(progress_table) {
         rebased.insert(marker_id, orphan_end);
     }
     rebased
+}
+
+/// Like [`rebase_progress`], for a `table` whose tenant has no progress table, which a forced recovery may
+/// have lost.
+pub(crate) fn mark_missing_progress(table: &TableOrigin) -> BTreeMap<String, u64> {
+    let orphan_end = Some(table.get_unrecorded_end()).filter(|end| *end > Timestamp::MIN);
+    BTreeMap::from_iter(orphan_end.map(|end| (get_orphan_marker_id(), end.0)))
 }
 
 /// Returns the saved rows of a progress table that have a legacy key.

@@ -20,6 +20,7 @@ use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{
     CollectionReference, ViewDefinition, define_views, list_views, repair_views,
 };
+use jovial_types::ClusterVersion;
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
 use crate::backup::read_wall_clock;
@@ -220,6 +221,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 retract_obsolete_progress(&leadership, table).await?;
             }
         }
+        restore.restore_losses(&destinations).await?;
         let hidden = destinations.iter().map(|it| &it.collection);
         let progress_tables = Vec::from_iter(hidden.filter(|it| is_progress_table(it)));
         let loaded = destinations.iter().map(|it| (it.record, &it.collection));
@@ -450,14 +452,46 @@ impl<'a> Restore<'a> {
         Ok(())
     }
 
+    /// Lets each table keep the commits whose records a forced recovery may have lost, from cluster
+    /// version 7 on. A marker covers them only for a table of records that the restore loads.
+    async fn restore_losses(&self, destinations: &[Destination<'_>]) -> Result<()> {
+        let get_loss = |it: &Destination<'_>| {
+            Some((it.collection.clone(), it.record.origin?.get_unrecorded_end()))
+        };
+        let losses = destinations.iter().filter_map(get_loss);
+        let losses = Vec::from_iter(losses.filter(|(_, end)| *end > Timestamp::MIN));
+        let (client, manifest) = (self.client(), &self.backup.manifest);
+        if losses.is_empty()
+            || client.get_topology().await?.get_cluster_version() < ClusterVersion::V7
+        {
+            return Ok(());
+        }
+        // After a plain `init`, a new table of records would not count as a lost one's successor.
+        if self.is_cluster_new() && manifest.cluster_id != Some(client.get_cluster_id()) {
+            let step = RestoreStep::RecordEarlierCluster(manifest.timestamp);
+            client
+                .change_catalog(CatalogMutation::Restore { epoch: self.lease.epoch(), step })
+                .await?;
+        }
+        let restore_loss = async |(table, end): &(Collection, Timestamp)| {
+            retry_overloaded(async || self.lease.restore_loss(table, *end).await).await
+        };
+        let losses = futures::stream::iter(losses.iter().map(Ok));
+        Ok(losses.try_for_each_concurrent(CONCURRENCY, restore_loss).await?)
+    }
+
+    /// Returns whether no tenant had a collection at the start.
+    fn is_cluster_new(&self) -> bool {
+        self.list_live_tenants().iter().all(|it| *it == jovial_reconciler::SYSTEM_TENANT)
+    }
+
     /// Gives the cluster the saved settings that it lacks, unless it has a tenant's collection.
     async fn restore_settings(&self) -> Result<()> {
         let (client, saved) = (self.lease.client(), &self.backup.manifest.settings);
         if saved.is_empty() {
             return Ok(());
         }
-        let is_new =
-            self.list_live_tenants().iter().all(|it| *it == jovial_reconciler::SYSTEM_TENANT);
+        let is_new = self.is_cluster_new();
         let settings = client.get_settings().await?;
         for (key, saved_value) in saved.iter() {
             match settings.get_value(key) {

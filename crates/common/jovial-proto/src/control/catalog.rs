@@ -158,7 +158,7 @@ pub enum CatalogMutation {
 pub enum RestoreStep {
     /// Returns `Done`. Only fences the earlier restores.
     Begin,
-    /// Only in the log of release 0.5.0: another cluster may have used any name until then.
+    /// Returns `Done`. Another cluster may have used any name until then. Release 0.6.0 refuses it.
     RecordEarlierCluster(Timestamp),
     /// Like `CreateHiddenCollections`, but only another restore can replace these.
     Create(Vec<NewCollection>),
@@ -327,6 +327,9 @@ pub enum Predecessor {
     Recent,
     /// From release 0.5.0. A partition treats it as `Recent`.
     Ahead { is_recent: bool, interval: AheadInterval },
+    /// From cluster version 7: only before `end`, in an erased tenant, or as in `Unrecorded`. Every name
+    /// of the later tenant has it, so it tells nothing about the erased one's.
+    ErasedTenant { end: Timestamp, is_unrecorded: bool },
 }
 
 impl Predecessor {

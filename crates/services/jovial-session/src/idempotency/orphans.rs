@@ -14,12 +14,13 @@ use jovial_client::{
 use parking_lot::Mutex;
 
 use super::expiry::read_cutoff;
-use super::{IdempotencyKey, Record};
+use super::{IdempotencyKey, Record, strip_tenant};
 
 /// At this size the cache starts again.
 const MAX_CACHED_ENDS: usize = 1 << 16;
 
-/// A table of keys, and a table that their commits write. `None` stands for every table.
+/// A table of keys, and a table that their commits write. `None` stands for every table, and the table
+/// of keys itself for those that a listing has found, which a restore may add to.
 type TablePair = (CollectionId, Option<CollectionId>);
 
 /// Bounds on the results of [`jovial_client::TableOrigin::get_orphan_end`], each with a lease that
@@ -59,7 +60,7 @@ impl IdempotencyKey<'_> {
             end.is_some_and(|end| end <= created_at)
         };
         if is_unaffected(None)
-            || tables.is_some_and(|it| it.iter().all(|it| is_unaffected(Some(it))))
+            || tables.unwrap_or(&[key_table]).iter().all(|it| is_unaffected(Some(it)))
         {
             return Ok(());
         }
@@ -78,7 +79,7 @@ impl IdempotencyKey<'_> {
             cache.insert((key_table.id(), None), lease, restored_end);
             return Ok(());
         }
-        let covers_all = tables.is_none() && self.caller.tenant().is_none();
+        let is_commit = tables.is_some();
         let tables = match tables {
             Some(tables) => Vec::from_iter(tables.iter().copied().cloned()),
             None => self.list_tables(self.caller.tenant()).await?,
@@ -87,6 +88,10 @@ impl IdempotencyKey<'_> {
         let (mut cutoff, mut highest_end) = (Timestamp::MIN, restored_end);
         for (name, origin) in origins.iter().filter(|(_, it)| it.id != key_table.id()) {
             let mut end = origin.get_orphan_end(&key_origin);
+            let is_foreign = strip_tenant(name, &self.tenant).is_none();
+            if is_foreign && is_commit {
+                end = end.max(origin.get_foreign_orphan_end(&key_origin));
+            }
             if end > created_at {
                 if end > cutoff {
                     cutoff = read_cutoff(client, retention).await?;
@@ -97,10 +102,12 @@ impl IdempotencyKey<'_> {
                 end = Timestamp::MIN;
             }
             highest_end = highest_end.max(end);
-            cache.insert((key_table.id(), Some(origin.id)), lease, end.max(restored_end));
+            if is_commit || !is_foreign {
+                cache.insert((key_table.id(), Some(origin.id)), lease, end.max(restored_end));
+            }
         }
-        if covers_all {
-            cache.insert((key_table.id(), None), lease, highest_end);
+        if !is_commit && self.caller.tenant().is_none() {
+            cache.insert((key_table.id(), Some(key_table.id())), lease, highest_end);
         }
         Ok(())
     }
@@ -118,7 +125,7 @@ impl IdempotencyKey<'_> {
 
 fn build_orphan_error(table_name: &str, orphan_end: Timestamp) -> Error {
     let message = format!(
-        "a forced recovery may have lost the idempotency_key and kept its rows in {table_name}. Read the \
+        "a forced recovery or a restore may have lost the idempotency_key and kept its rows in {table_name}. Read the \
          rows, and commit the missing ones with a new key and a key_created_at of at least lost_until: \
          lost_until={orphan_end}"
     );

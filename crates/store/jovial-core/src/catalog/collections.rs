@@ -137,6 +137,22 @@ impl CatalogState {
         Ok(missing)
     }
 
+    /// Records that a collection has had `name`.
+    pub(super) fn record_used_name(&mut self, version: StoredVersion, name: &str) {
+        match version >= StoredVersion::V6 {
+            true => self.tenant_tombstones.insert(name),
+            false => self.tombstones.insert(name),
+        }
+    }
+
+    /// Forgets the names of the tenants that `finish_erasure` is about to remove.
+    pub(super) fn erase_used_names(&mut self) {
+        let tenants = self.view.iter_dropped_tenants();
+        for tenant in tenants.filter(|it| it.state == TenantState::Erasing) {
+            self.tenant_tombstones.erase_tenant(&tenant.name, self.view.erasure().timestamp);
+        }
+    }
+
     pub(super) fn find_predecessor(
         &self,
         version: StoredVersion,
@@ -155,6 +171,7 @@ impl CatalogState {
             Some(hidden) => version < StoredVersion::V3 || hidden.predecessor.is_recent(),
             None => {
                 self.tombstones.may_contain(name)
+                    || self.tenant_tombstones.may_contain(name)
                     || self.view.iter_dropped(name.into()).next().is_some()
             }
         };
@@ -169,6 +186,8 @@ impl CatalogState {
             Predecessor::Ahead { is_recent, interval }
         } else if is_recent {
             Predecessor::Recent
+        } else if let Some(end) = self.tenant_tombstones.find_erased_end(name) {
+            Predecessor::ErasedTenant { end, is_unrecorded }
         } else if is_unrecorded {
             Predecessor::Unrecorded
         } else {

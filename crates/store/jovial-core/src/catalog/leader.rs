@@ -767,7 +767,10 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 validate_scopes(name, scopes).and(validate_savepoint(name, Some(*ttl)))
             }
             CatalogMutation::DropSavepoint { name } => validate_savepoint(name, None),
-            CatalogMutation::Restore { step: RestoreStep::Begin, .. } => Ok(()),
+            CatalogMutation::Restore {
+                step: RestoreStep::Begin | RestoreStep::RecordEarlierCluster(_),
+                ..
+            } => Ok(()),
             CatalogMutation::Restore { .. } => {
                 Err(Error::invalid("only release 0.5.0 has this step of a restore"))
             }

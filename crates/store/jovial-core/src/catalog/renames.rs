@@ -196,11 +196,17 @@ impl CatalogState {
         Ok(change)
     }
 
-    pub(super) fn finish_renames(&mut self, applied: &AppliedRenames) -> Change {
+    pub(super) fn finish_renames(
+        &mut self,
+        stored_version: StoredVersion,
+        applied: &AppliedRenames,
+    ) -> Change {
         let (mut change, version) = (Change::default(), self.view.version() + 1);
-        let ended = Vec::from_iter(self.view.iter_ended_renames(applied));
-        ended.iter().for_each(|(entry, _)| self.tombstones.insert_former_name(&entry.name));
-        for (entry, renamed_at) in ended {
+        let ended = self.view.iter_ended_renames(applied);
+        for name in Vec::from_iter(ended.map(|(entry, _)| entry.name.clone())) {
+            self.record_used_name(stored_version, &name);
+        }
+        for (entry, renamed_at) in self.view.iter_ended_renames(applied) {
             let mut naming =
                 Naming { version, ..entry.naming.as_deref().cloned().unwrap_or_default() };
             let name = match naming.pending_name.take().zip(renamed_at) {
@@ -208,7 +214,11 @@ impl CatalogState {
                     let predecessor =
                         self.find_predecessor(StoredVersion::V5, &name, Creation::Exclusive);
                     naming.renamed_at = renamed_at.max(naming.renamed_at);
-                    naming.is_reused = predecessor != Predecessor::None;
+                    // Each collection of a tenant refuses the times of an erased one already.
+                    naming.is_reused = !matches!(
+                        predecessor,
+                        Predecessor::None | Predecessor::ErasedTenant { is_unrecorded: false, .. }
+                    );
                     name
                 }
                 None => {

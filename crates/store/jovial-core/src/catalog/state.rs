@@ -20,7 +20,7 @@ use super::renames::AppliedRenames;
 use super::restores::Restores;
 use super::savepoint_table::Savepoints;
 use super::tenants::ErasedTenant;
-use super::tombstones::Tombstones;
+use super::tombstones::{TenantTombstones, Tombstones};
 use super::usage::{TrafficReports, TrafficTotals};
 use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
@@ -170,6 +170,8 @@ pub(crate) struct CatalogState {
     /// The latest seal of each partition's write meter that is in `traffic`.
     #[serde(deserialize_with = "deserialize_if_present")]
     pub(super) billed_times: BTreeMap<GroupId, Timestamp>,
+    #[serde(deserialize_with = "deserialize_if_present")]
+    pub(super) tenant_tombstones: TenantTombstones,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -263,6 +265,7 @@ impl CatalogState {
                 if version >= StoredVersion::V6 {
                     self.record_erased_tenants(timestamp);
                 }
+                self.erase_used_names();
                 let change = self.finish_erasure(unerased_nodes);
                 self.commit_change(timestamp, None, change);
             }
@@ -271,7 +274,7 @@ impl CatalogState {
                 self.commit_change(timestamp, None, change);
             }
             Action::FinishRenames(applied) => {
-                let change = self.finish_renames(&applied);
+                let change = self.finish_renames(version, &applied);
                 self.commit_change(timestamp, None, change);
             }
             Action::RecoverWithTopology(topology) => {
@@ -319,7 +322,10 @@ impl CatalogState {
                 if version > StoredVersion::V1 {
                     let removed = BTreeSet::from_iter(&change.delta.removed_collections);
                     let entries = removed.into_iter().flat_map(|&id| self.view.get_collection(id));
-                    entries.for_each(|entry| self.tombstones.insert(&entry.name));
+                    for name in Vec::from_iter(entries.map(|entry| entry.name.clone())) {
+                        self.tombstones.count_removal();
+                        self.record_used_name(version, &name);
+                    }
                 }
                 self.commit_change(timestamp, None, change);
             }

@@ -493,6 +493,26 @@ fn mark_only_reused_names_as_having_predecessors() {
 }
 
 #[test]
+fn forget_the_used_names_of_an_erased_tenant() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let entries = catalog.create(&["t/used", "other/used"]).unwrap();
+    entries.iter().for_each(|entry| catalog.drop_and_remove(entry.id));
+    catalog.mutate(CatalogMutation::DropTenant(entries[0].tenant)).unwrap();
+    catalog.apply(Action::BeginErasure(NOW)).unwrap();
+    catalog.apply(Action::FinishErasure { unerased_nodes: Vec::new() }).unwrap();
+    catalog.state = CatalogState::decode(&catalog.state.encode()).1;
+
+    let entries = catalog.create(&["t/used", "t/new", "other/used", "other/new"]).unwrap();
+    let predecessors = Vec::from_iter(entries.iter().map(|it| it.predecessor));
+    assert!(
+        matches!(predecessors[0], Predecessor::ErasedTenant { end, is_unrecorded: false } if end > NOW)
+    );
+    assert_eq!(predecessors[1..], [predecessors[0], Predecessor::Recent, Predecessor::None]);
+    catalog.drop_and_remove(entries[0].id);
+    assert_eq!(catalog.create(&["t/used"]).unwrap()[0].predecessor, Predecessor::Recent);
+}
+
+#[test]
 fn wait_for_the_partition_of_a_predecessor() {
     let mut catalog = TestCatalog::with_zones(&[""]);
     let old = catalog.create(&["t/a"]).unwrap().remove(0);

@@ -58,7 +58,7 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
 /// Returns `false` for holds and for cleanups, which reads and backups need.
 fn changes_collections(mutation: &Mutation) -> bool {
     use Mutation::{
-        AdvanceSources, Append, OpenWriters, RestoreMetadata, SetMetadata, ShareWriter,
+        AdvanceSources, Append, OpenWriters, RestoreLoss, RestoreMetadata, SetMetadata, ShareWriter,
     };
     mutation.adds_rows()
         || matches!(
@@ -69,6 +69,7 @@ fn changes_collections(mutation: &Mutation) -> bool {
                 | AdvanceSources(_)
                 | SetMetadata { .. }
                 | RestoreMetadata { .. }
+                | RestoreLoss { .. }
         )
 }
 

@@ -235,6 +235,7 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
         }
         Mutation::DeferDeletions { .. }
         | Mutation::ShareWriter { .. }
+        | Mutation::RestoreLoss { .. }
         | Mutation::DropStage { .. }
         | Mutation::CancelAttempt { .. } => Ok(()),
     }

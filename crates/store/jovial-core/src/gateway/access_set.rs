@@ -167,6 +167,7 @@ impl<'a> AccessSet<'a> {
                 | Mutation::RestoreMetadata { collection, metadata, .. } => {
                     touch(*collection, Access::Write, metadata.len())
                 }
+                Mutation::RestoreLoss { collection, .. } => touch(*collection, Access::Write, 0),
                 Mutation::Stage { collection, rows, .. } => {
                     visit(Touch::from_rows(*collection, rows))
                 }

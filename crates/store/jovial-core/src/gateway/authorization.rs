@@ -258,6 +258,9 @@ pub fn authorize_data(
     if let DataRequest::Mutate { mutation: Mutation::RestoreMetadata { .. }, .. } = access_set.0 {
         return require(false, principal, || "restore metadata".into());
     }
+    if let DataRequest::Mutate { mutation: Mutation::RestoreLoss { .. }, .. } = access_set.0 {
+        return require(false, principal, || "restore a loss".into());
+    }
     // Even one that names no collection is logged.
     if let DataRequest::Commit { .. } | DataRequest::Reserve { .. } = access_set.0 {
         require(!principal.role.is_read_only(), principal, || "write or lock".into())?;

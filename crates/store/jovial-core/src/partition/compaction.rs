@@ -110,6 +110,7 @@ fn list_acquired_holds(mutation: &Mutation) -> Vec<(CollectionId, Timestamp)> {
         | Mutation::DropStage { .. }
         | Mutation::DowngradeHoldsUnlogged { .. }
         | Mutation::RestoreMetadata { .. }
+        | Mutation::RestoreLoss { .. }
         | Mutation::DeferDeletions { .. }
         | Mutation::StageUpdates { .. }
         | Mutation::CancelAttempt { .. }

@@ -29,6 +29,16 @@ impl Partition {
             _ if placement.is_hidden => Some(stamp),
             Predecessor::Ahead { .. } | Predecessor::Recent => Some(stamp),
             Predecessor::Unrecorded => self.unrecorded_until,
+            Predecessor::ErasedTenant { end, is_unrecorded } => {
+                let end = end.min(stamp);
+                let other_end = self.unrecorded_until.filter(|_| is_unrecorded);
+                // No offset of a table lacks a timestamp, so `since` refuses each of the erased tenant's.
+                if state.kind == CollectionKind::Table {
+                    state.unversioned_since = end;
+                    state.is_first_history = other_end.or(self.lost_until).is_none();
+                }
+                Some(end).max(self.unrecorded_until)
+            }
             Predecessor::None => None,
         };
         // The predecessor may also be this collection itself, whose creation a recovery has lost.

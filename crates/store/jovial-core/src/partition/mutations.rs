@@ -175,6 +175,16 @@ impl Partition {
                 let state = self.get_checked_mut(*collection);
                 (state.metadata_version, state.metadata) = (*version, metadata.clone());
             }
+            Mutation::RestoreLoss { collection, shared_loss_end } => {
+                if !self.get_live(*collection)?.is_hidden() || *shared_loss_end > stamp {
+                    let message = format!(
+                        "only a hidden collection takes a loss, which must be in the past: collection={collection}, shared_loss_end={shared_loss_end}"
+                    );
+                    return Err(refuse(ErrorKind::Invalid, message));
+                }
+                let state = self.get_checked_mut(*collection);
+                state.shared_loss_end = state.shared_loss_end.max(Some(*shared_loss_end));
+            }
             Mutation::DeferDeletions { duration } => {
                 self.deletions_deferred_until =
                     self.deletions_deferred_until.max(stamp + *duration);

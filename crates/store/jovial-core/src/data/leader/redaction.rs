@@ -73,6 +73,7 @@ fn get_written_collection(mutation: &Mutation) -> Option<CollectionId> {
         | Mutation::ReleaseHolds { .. }
         | Mutation::DropStage { .. }
         | Mutation::DeferDeletions { .. }
+        | Mutation::RestoreLoss { .. }
         | Mutation::CancelAttempt { .. } => None,
     }
 }

@@ -142,6 +142,7 @@ fn create_mutation_request(variant: &str, name: &str) -> DataRequest {
         | Mutation::Stage { collection, .. }
         | Mutation::StageUpdates { collection, .. }
         | Mutation::SetMetadata { collection, .. }
+        | Mutation::RestoreLoss { collection, .. }
         | Mutation::RestoreMetadata { collection, .. } => *collection = id,
         _ => {}
     }

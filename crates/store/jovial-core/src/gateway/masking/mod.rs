@@ -92,6 +92,7 @@ impl<'a> CollectionMask<'a> {
             | Mutation::Stage { collection, .. }
             | Mutation::StageUpdates { collection, .. }
             | Mutation::SetMetadata { collection, .. }
+            | Mutation::RestoreLoss { collection, .. }
             | Mutation::RestoreMetadata { collection, .. } => {
                 *collection = self.mask_id(Access::Write, *collection);
             }
