@@ -166,6 +166,25 @@ def test_restore_above_timestamps_of_forced_recovery(cluster, is_control):
     assert cluster.upsert_rows(TABLE) > lost_timestamp
 
 
+@pytest.mark.known_issue("nothing shows a new machine that a recovery put the lost timeline ahead")
+def test_restore_above_bound_of_forced_recovery(cluster, is_control):
+    cluster.start_store()
+    cluster.run_step("collection", "create", TABLE)
+    backup = cluster.directory / "backup"
+    cluster.run_command("backup", backup).require_success()
+    replace_machines(cluster, [1, 2])
+    bound = int(time.time() * 1e6) + HOUR_MICROS
+    cluster.run_step("recover", "quorum", "--accept-risk", "--min-timestamp", bound)
+    cluster.run_step("recover", "accept", "--all", "--accept-risk")
+    lost_timestamp = cluster.upsert_rows(TABLE)
+
+    replace_machines(cluster, [0, 1, 2])
+    options = ["--min-timestamp", bound + HOUR_MICROS] if is_control else ["--trust-clocks"]
+    cluster.run_step("init", "--from-backup", backup, *options)
+    cluster.run_step("restore", backup)
+    assert cluster.upsert_rows(TABLE) > lost_timestamp
+
+
 def test_deliver_future_row_to_listen_with_version(cluster, client, is_control):
     with client.open_lease("loader") as lease:
         present = cluster.call_step("commit")["timestamp"]

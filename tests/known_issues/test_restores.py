@@ -1,5 +1,6 @@
 """Backups must release their history, and a repeat after a restore must apply at most once."""
 
+import bisect
 import json
 import re
 import shutil
@@ -9,7 +10,14 @@ import time
 import jovial
 import pytest
 
-from cluster import SESSION_INDEX, build_write, format_line, poll_until, wait_until
+from cluster import (
+    SESSION_INDEX,
+    build_write,
+    format_line,
+    poll_until,
+    require_condition,
+    wait_until,
+)
 
 ORDERS, LEDGER = "acme/orders", "billing/ledger"
 
@@ -254,3 +262,47 @@ def test_resume_listen_of_two_tables_after_rename(cluster, is_control):
     cluster.run_step("collection", "rename", ORDERS, "acme/sales")
     position = {"from_timestamp": first["upper"], "history_version": first["history_version"]}
     assert "upper" in read_progress("acme/sales", **position)
+
+
+@pytest.mark.known_issue("only a commit checks for another tenant's key that its backup lacked")
+def test_report_no_abort_for_key_that_backup_of_one_tenant_lacks(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    commit = build_keyed_commit("first", LEDGER)
+    cluster.call_step("commit", **commit)
+    backup, options = cluster.directory / "backup", [] if is_control else ["--tenant", "billing"]
+    cluster.run_command("backup", backup, *options).require_success()
+    replace_cluster(cluster, backup, backup)
+    cluster.start_session()
+    cluster.call_session("commit", **commit).require_success("compacted")
+    require_condition(count_rows(cluster, LEDGER) == {"first": 1}, "the repeat has applied")
+    outcome = cluster.call_session("get-outcome", idempotency_key="acme/first")
+    assert outcome.require_success("compacted").error or outcome.body.get("is_committed")
+
+
+@pytest.mark.known_issue("a continuous backup covers the time before a restore defines its views")
+def test_restore_view_at_time_of_its_publication(cluster, is_control):
+    def is_covered():
+        uppers = re.findall(r'"upper": ?(\d+)', cluster.read_log("backup"))
+        return any(int(upper) > end for upper in uppers)
+
+    def is_published(timestamp):
+        arguments = ["restore", location, "--verify-only", "--at", timestamp, "--collection"]
+        names = ("first/all", "first/orders")
+        return all(cluster.run_command(*arguments, name).is_ok for name in names)
+
+    start_continuous_backup(cluster)
+    view_options = ["--cluster", "c1", "--op", "union", "--input", ORDERS]
+    cluster.run_step("view", "create", "acme/all", *view_options)
+    location, nightly = cluster.directory / "backup", take_backup(cluster, "nightly")
+    start = cluster.upsert_rows(ORDERS)
+    cluster.run_step("restore", nightly, "--tenant", "acme", "--as", "first")
+    end = cluster.upsert_rows(ORDERS)
+    wait_until("an upper", is_covered)
+    require_condition(is_published(end), "the backup lacks the restored collections")
+    timestamp = end if is_control else bisect.bisect_left(range(end), True, start, key=is_published)
+    options = ["--tenant", "first", "--as", "second", "--at", timestamp]
+    restore = cluster.run_command("restore", location, *options)
+    is_refused = not restore.require_success("compacted").is_ok
+    assert is_refused or "second/all" in str(cluster.run_step("view", "list").lines)

@@ -69,6 +69,21 @@ fn elect(cluster: &TestCluster, role: &str) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn take_no_backup_until_a_running_restore_has_defined_its_views() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let restore = lease.open_election("restore").campaign().await.unwrap();
+    let specs = [CollectionSpec::source("a/view"), CollectionSpec::table("system/restores")];
+    let output = lease.client().create_collections(&specs).await.unwrap().remove(0);
+    cluster.commit_row("system/restores", &output.id().to_string(), "");
+    let arguments = ["backup", &files.get_path("early"), "--timeout", "2s"];
+    cluster.run_with_input(&arguments, "").expect_error("unavailable");
+    // The rows of an interrupted restore remain.
+    drop(restore);
+    cluster.run(&["backup", &files.get_path("late")]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
     let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     let lease = open_lease(old.addresses()).await;

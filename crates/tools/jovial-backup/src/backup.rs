@@ -23,6 +23,9 @@ use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
 use crate::import::{ProgressReader, is_progress_table, mark_missing_progress, rebase_progress};
+use crate::restore_progress::has_unfinished_restore;
+
+const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -174,6 +177,15 @@ async fn choose_cut_with_views(
         // The hold keeps the definition of a view that is dropped just after the cut.
         let definitions = DefinitionHistory::hold(lease).await?;
         let cut = choose_cut(lease, tenant).await?;
+        if has_unfinished_restore(client, &cut).await? {
+            if Instant::now() > *deadline.get_or_insert(Instant::now() + client.timeout()) {
+                let message =
+                    "a restore has published its collections, and has yet to define their views";
+                return Err(Error::new(ErrorKind::Unavailable, message).into());
+            }
+            tokio::time::sleep(RESTORE_POLL_INTERVAL).await;
+            continue;
+        }
         let revisions = cut
             .collections
             .iter()

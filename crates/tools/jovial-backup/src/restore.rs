@@ -40,7 +40,7 @@ use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 use crate::saved_keys::{OmittedKeys, add_saved_keys};
 
-const ROLE: &str = "restore";
+pub(crate) const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
 const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.

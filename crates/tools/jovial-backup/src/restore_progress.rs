@@ -2,14 +2,18 @@
 //!
 //! Clients may change a published collection at once, so a repeat cannot recognize it by its contents.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use jovial_client::{
-    Collection, CollectionId, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime, Result,
+    Client, Collection, CollectionId, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime,
+    Result,
 };
+use jovial_proto::control::{LeaseDescription, LeaseState};
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 
 use crate::archive::{Backup, CollectionRecord};
+use crate::cut::Cut;
+use crate::restore::ROLE;
 
 /// The rows of `system/restores`. A key is the id of a collection, and its value names the record
 /// that the collection has received, and its history version, which a forced recovery changes.
@@ -23,6 +27,33 @@ pub(crate) struct RestoreProgress<'a> {
 
 fn get_table_spec() -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/restores"))
+}
+
+/// Returns whether a running restore may have published a part of `cut`, and not yet defined its views.
+/// It is false for a credential that may not read the progress.
+pub(crate) async fn has_unfinished_restore(client: &Client, cut: &Cut) -> Result<bool> {
+    let table = match client.resolve_current_collections(&[get_table_spec().name]).await {
+        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Denied) => {
+            return Ok(false);
+        }
+        tables => tables?.remove(0),
+    };
+    let snapshot = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await?;
+    let keys = HashSet::<_>::from_iter(snapshot.rows(0).map(|row| row.key));
+    let listed =
+        cut.collections.iter().filter(|(it, _)| keys.contains(it.id().to_string().as_bytes()));
+    if let Some(published_at) = listed.map(|(_, it)| it.created_at).max() {
+        let is_publisher = |lease: &LeaseDescription| {
+            lease.election.as_ref().is_some_and(|(_, role, _)| role == ROLE)
+                && lease.state != LeaseState::Ended
+                && lease.opened_at <= published_at
+        };
+        if client.list_leases(&[]).await?.iter().any(is_publisher) {
+            return Ok(true);
+        }
+    }
+    // It may have finished since the cut.
+    Ok(client.describe_collection(&table).await?.last_write > cut.timestamp)
 }
 
 impl<'a> RestoreProgress<'a> {
