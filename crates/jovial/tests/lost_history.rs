@@ -468,7 +468,7 @@ async fn check_repeats_without_record_tables(old: &Fleet, file: &str) {
         let mut command = create_command(&[&["commit", "--stream", &stream], options].concat());
         command.env("JOVIAL_STORE", fleet.cluster.addresses().join(","));
         let write = serde_json::json!({"writes": [{"table": table, "key": "line", "value": ""}]});
-        run_command(command, &write.to_string())
+        run_command(command, write.to_string())
     };
     let backup = old.cluster.directory().join("later-backup").display().to_string();
     run_jovial(old, &["collection", "drop", "t/_idempotency", "t/_imports"]).expect_success();

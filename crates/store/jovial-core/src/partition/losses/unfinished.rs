@@ -37,7 +37,7 @@ impl Partition {
         for (_, state) in self.collections.iter_mut() {
             if state.naming.as_ref().is_some_and(|it| it.pending_name.is_some()) {
                 state.add_gap(interval.start, interval.end);
-                state.version_floor = state.version_floor.max(interval.end.0);
+                state.raise_version_floor(self.rules, interval.end);
                 state.is_first_history = false;
                 state.outdated_at.get_or_insert(interval.start);
             }

@@ -276,6 +276,14 @@ fn keep_a_shared_loss_that_was_accepted_before_the_upgrade() {
 }
 
 #[test]
+fn record_no_shared_loss_for_a_rebuilt_table_without_a_shared_commit() {
+    let mut fixture = Fixture::new();
+    fixture.complete_forced_recovery();
+    fixture.accept_table(2000);
+    assert_eq!(fixture.partition.collections[&TABLE].shared_loss_end, Some(Timestamp::MIN));
+}
+
+#[test]
 fn refuse_a_collection_whose_creation_was_lost_and_serve_a_later_one() {
     let mut fixture = Fixture::default();
     fixture.recover_with(|it| it.place(TABLE, false, PlacementRole::Owner(None)));
