@@ -14,5 +14,7 @@
   Letting a second one take free memory could deadlock the two. So the first one now discards its input: it restarts once another tenant waits and it
   has waited for about as long as its restart takes. Its tenant is then backlogged until one of the larger outputs has been appended.
   That costs one rebuild of the view. The test is `pass_first_dataflow_that_waits_for_outputs_of_other_tenants`.
+- **Its regression,** which a tester of the workers found: a union that had outgrown the budget failed for good, since its restart needed the whole snapshot.
+  A dataflow now sums its net output, and keeps waiting unless that fits. The test is `restart_no_dataflow_whose_snapshot_exceeds_the_budget`.
 - **Open.** Delayed outputs keep their memory, so a batch that does not fit beside them still waits for their tenants' write rates. A fix must
   discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`.

@@ -13,6 +13,7 @@
 //!
 //! A first dataflow can still find no room beside delayed outputs. If other tenants wait behind it, it
 //! restarts, and its tenant is backlogged until one of the larger of those outputs has been appended.
+//! One whose snapshot might not fit keeps waiting, since its restart would fail it.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -178,6 +179,8 @@ pub(crate) struct MemoryAccount {
     usage: Cell<Usage>,
     /// The lowest `used_bytes` since the latest check of the heap.
     checked_bytes: Cell<usize>,
+    /// What the rows of all outputs so far would take in one batch, as its input and its output.
+    snapshot_bytes: Cell<i64>,
     pub is_running: bool,
 }
 
@@ -190,8 +193,30 @@ impl MemoryAccount {
             ledger.last_account_id += 1;
             ledger.last_account_id
         };
-        let (used_bytes, usage, checked_bytes) = Default::default();
-        Self { budget, id, tenant, used_bytes, usage, checked_bytes, is_running: false }
+        let (used_bytes, usage, checked_bytes, snapshot_bytes) = Default::default();
+        Self {
+            budget,
+            id,
+            tenant,
+            used_bytes,
+            usage,
+            checked_bytes,
+            snapshot_bytes,
+            is_running: false,
+        }
+    }
+
+    /// Records an update of the output, whose key and value have `row_bytes`.
+    pub fn record_output(&self, row_bytes: usize, diff: i64) {
+        let byte_count = (estimate_entry_bytes(row_bytes) + 2 * row_bytes) as i64;
+        self.snapshot_bytes.update(|it| it.saturating_add(byte_count.saturating_mul(diff)));
+    }
+
+    /// Returns whether a new dataflow could compute the present output within `available_bytes`.
+    fn can_restart(&self, available_bytes: usize) -> bool {
+        let other_bytes = 2 * self.usage.get().state_bytes + self.budget.limit_bytes / 8;
+        let spare_bytes = available_bytes.saturating_sub(other_bytes);
+        !self.is_running || self.snapshot_bytes.get().unsigned_abs() < spare_bytes as u64
     }
 
     /// Blocks while the temporary memory of other dataflows leaves no room for `byte_count`.
@@ -271,6 +296,7 @@ impl MemoryAccount {
             if is_first {
                 let wait_time = first_since.get_or_insert_with(Instant::now).elapsed();
                 if wait_time >= WAIT_INTERVAL * interval_limit as u32
+                    && self.can_restart(available_bytes)
                     && ledger.yield_to_other_tenant(&self.tenant, limit_bytes)
                 {
                     return describe_failure(

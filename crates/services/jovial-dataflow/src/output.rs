@@ -29,7 +29,10 @@ impl<'a> Output<'a> {
     pub fn push_row(&mut self, key: &[u8], value: &[u8], diff: CheckedInteger) -> Result<()> {
         match diff.to_count().ok_or_else(|| self.describe_overflow())? {
             0 => {}
-            diff => self.builder.push(key, value, diff),
+            diff => {
+                self.builder.push(key, value, diff);
+                self.memory.record_output(key.len() + value.len(), diff);
+            }
         }
         if self.builder.byte_count() >= BATCH_BYTES { self.finish_batch() } else { Ok(()) }
     }

@@ -455,6 +455,29 @@ fn pass_first_dataflow_that_waits_for_outputs_of_other_tenants() {
     assert_eq!(count_rows(outputs.recv_timeout(timeout).unwrap()), 3000);
 }
 
+#[test]
+fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
+    for timestamp in 0..20 {
+        insert_keys(&mut large, timestamp, 500 * timestamp..500 * (timestamp + 1));
+        large.advance_to(Timestamp(timestamp + 1)).unwrap();
+    }
+    let (sender, outputs) = std::sync::mpsc::channel();
+    spawn_union(&budget, "throttled", 2500, &sender);
+    let stalled_output = outputs.recv().unwrap();
+    insert_keys(&mut large, 20, 0..500);
+    let large = std::thread::spawn(move || {
+        insert_keys(&mut large, 20, 500..3000);
+        large.check_insertions()
+    });
+    spawn_union(&budget, "quiet", 300, &sender);
+    // A restart would come after 2 s.
+    std::thread::sleep(Duration::from_secs(4));
+    drop(stalled_output);
+    large.join().unwrap().unwrap();
+}
+
 /// A known issue: an output keeps its memory for as long as its append waits.
 #[test]
 #[should_panic(expected = "the batch waits for other tenants' outputs")]
