@@ -6,6 +6,7 @@ import http.client
 import json
 import random
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -384,3 +385,11 @@ def test_skip_source_whose_append_passed_its_deadline(
         writer.append([("key", "", 0, 1)], 1, expected_upper=0)
         assert lease.advance_sources([writer], 100) == {}
     assert client.describe_collection(source).upper == 100
+
+
+def test_report_lease_of_closed_client_as_ended_only_at_its_expiry(client: jovial.Client) -> None:
+    started_at = time.monotonic()
+    lease = client.open_lease("leader", duration_ms=4000)
+    client.close()
+    assert lease.wait_until_ended(60)
+    assert time.monotonic() - started_at >= 4

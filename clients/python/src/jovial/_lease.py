@@ -140,7 +140,7 @@ class LeaseRoute(Route):
         try:
             self.session.call(request, control.CloseLeaseResponse, timeout, is_repeatable=False)
         except JovialError as error:
-            return not isinstance(error, TRANSIENT_ERRORS)
+            return not isinstance(error, TRANSIENT_ERRORS) and not self.connection.is_closed
         return True
 
     def renew_lease(self) -> None:
@@ -161,6 +161,9 @@ class LeaseRoute(Route):
         except TRANSIENT_ERRORS:
             pass
         except JovialError:
+            # A closed client tells the session nothing, so the lease lasts until it expires.
+            if self.connection.is_closed:
+                self.close()
             self._mark_ended()
             return
         now = time.monotonic()
