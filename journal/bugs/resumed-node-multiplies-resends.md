@@ -5,5 +5,6 @@
 - **Cause:** a resumed node answers all K probes that it has missed at once. Each answer repeated all N open requests, since their recipient is recorded only when they leave.
   If the node counted as unreachable, the copies went to the coordinator's own node, and each refusal scanned all tasks: K × N × N steps. That long round did the same to the other nodes.
 - **Fix:** the coordinator collects losses and leaders, and visits its tasks once before each send. An answer repeats nothing unless the copies would go to that node.
+  A second tester still saw stalls of 28 s on a loaded debug build: the leader built the ranges of every open transaction for each copy. It now visits only those with preconditions, and the next entry.
 - **Cost:** none. A round with answers visits each task once.
 - **Test:** `repeat_a_request_once_for_all_answers_of_a_round`.

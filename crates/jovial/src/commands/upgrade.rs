@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use jovial_client::Client;
 use jovial_client::diagnosis::UpgradeReport;
+use jovial_types::ClusterVersion;
 use serde_json::json;
 
 use super::view::assign_view_outputs;
@@ -30,7 +31,10 @@ impl Command {
                     output.print(&report, format_report(&report))?;
                 }
                 Self::Finalize => {
-                    assign_view_outputs(&client).await?;
+                    // An older cluster has no assignments, and is finalized to that version first.
+                    if client.report_upgrade().await?.cluster_version >= ClusterVersion::OLDEST {
+                        assign_view_outputs(&client).await?;
+                    }
                     let version = client.finalize_upgrade().await?;
                     let text = format_args!("The cluster version is {version}.");
                     output.print(&json!({"cluster_version": version}), text)?;

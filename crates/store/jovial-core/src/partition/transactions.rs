@@ -101,7 +101,7 @@ impl Partition {
     }
 
     /// Returns a table in which `part` writes what an undecided transaction requires to be unchanged.
-    fn find_guarded_table(&self, part: &TransactionPart) -> Option<CollectionId> {
+    pub fn find_guarded_table(&self, part: &TransactionPart) -> Option<CollectionId> {
         self.undecided.iter_guards().find_map(|guard| guard.find_written_table(part))
     }
 

@@ -136,6 +136,27 @@ struct InFlight {
     entry: Entry,
     responders: Vec<Responder>,
     byte_count: usize,
+    /// The guards of `entry`, so that a repeated transaction need not visit every command in flight.
+    guards: Vec<(TransactionId, RangeSet)>,
+}
+
+/// Iterates over the ranges that each of `commands` guards, if it votes and is then undecided.
+fn iter_guards(commands: &[Command]) -> impl Iterator<Item = (TransactionId, RangeSet)> {
+    commands.iter().filter_map(|command| match command {
+        Command::Transaction(it)
+            if !it.participants.is_empty() && !it.part.preconditions.is_empty() =>
+        {
+            Some((it.id(), RangeSet::from_preconditions(&it.part)))
+        }
+        _ => None,
+    })
+}
+
+impl InFlight {
+    fn new(index: u64, entry: Entry, responders: Vec<Responder>, byte_count: usize) -> Self {
+        let guards = iter_guards(&entry.commands).collect();
+        Self { index, entry, responders, byte_count, guards }
+    }
 }
 
 fn estimate_bytes(command: &Command) -> usize {
@@ -445,20 +466,19 @@ impl Proposals {
     }
 
     /// Returns whether another transaction, undecided or proposed, guards a key that `transaction` writes.
+    /// That must not be undecided itself.
     fn is_guarded(
         &self,
         transaction: &Transaction,
         partition: &Partition,
         batch: &[Command],
     ) -> bool {
-        let proposed = self.iter_proposed(batch).filter_map(|command| match command {
-            Command::Transaction(other) if !other.participants.is_empty() => Some(other),
-            _ => None,
-        });
-        let undecided = partition.undecided().values().map(|undecided| &undecided.transaction);
-        let others = undecided.chain(proposed).filter(|other| other.id() != transaction.id());
-        let mut guards = others.map(|other| RangeSet::from_preconditions(&other.part));
-        guards.any(|guard| guard.find_written_table(&transaction.part).is_some())
+        let is_obstacle = |(id, guard): &(TransactionId, RangeSet)| {
+            *id != transaction.id() && guard.find_written_table(&transaction.part).is_some()
+        };
+        partition.find_guarded_table(&transaction.part).is_some()
+            || self.in_flight.iter().flat_map(|it| &it.guards).any(is_obstacle)
+            || iter_guards(batch).any(|it| is_obstacle(&it))
     }
 
     /// Like `deduplicate_writes`, for an append or a staged chunk, which nothing blocks. The attempt's result
@@ -687,7 +707,7 @@ impl Proposals {
                 }
             }
             (has_proposed, self.in_flight_bytes) = (true, self.in_flight_bytes + byte_count);
-            self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
+            self.in_flight.push_back(InFlight::new(index, entry, responders, byte_count));
         }
         self.send_lock_answers(context.outbox, &[]);
         (has_proposed.then_some(self.predicted_closed), self.read_timestamp)
@@ -1017,7 +1037,7 @@ mod tests {
         proposals.submit_command(Command::Transaction(transaction.clone()), Responder::Nobody);
         let (commands, responders, byte_count) = proposals.take_batch(&mut context, &partition);
         let entry = Entry::new(Timestamp(1), Timestamp::MIN, commands);
-        proposals.in_flight.push_back(InFlight { index: 1, entry, responders, byte_count });
+        proposals.in_flight.push_back(InFlight::new(1, entry, responders, byte_count));
         for decision in [Decision::Abort, Decision::Commit(Timestamp(1))] {
             let command = Command::Decide { id: transaction.id(), decision };
             proposals.submit_command(command, Responder::Nobody);
