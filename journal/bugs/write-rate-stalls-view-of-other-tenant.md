@@ -18,3 +18,5 @@
   A dataflow now sums its net output, and keeps waiting unless that fits. The test is `restart_no_dataflow_whose_snapshot_exceeds_the_budget`.
 - **Open.** Delayed outputs keep their memory, so a batch that does not fit beside them still waits for their tenants' write rates. A fix must
   discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`.
+  The same tester found that the tenant stays backlogged after that view's drop, which is new: `complete_batch_of_tenant_whose_restarted_dataflow_is_gone`.
+  The restart was kept, since without it the batch stalls every tenant.

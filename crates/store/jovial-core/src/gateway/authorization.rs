@@ -18,7 +18,7 @@ use crate::partition::KEY_TABLE_SUFFIX;
 pub(crate) const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
 /// Lists the views that may have rows of another tenant.
-const COPIES_TABLE: &str = "copies";
+pub(super) const COPIES_TABLE: &str = "copies";
 /// Has the numbers of replicas.
 const CLUSTERS_TABLE: &str = "clusters";
 /// Has the ages by which sessions expire idempotency keys.

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::{CollectionId, GroupId, Rows, TenantId};
 
-use super::authorization::{ASSIGNMENTS_TABLE_PREFIX, REPLICAS_TABLE_PREFIX, SYSTEM_TENANT};
+use super::authorization::{
+    ASSIGNMENTS_TABLE_PREFIX, COPIES_TABLE, REPLICAS_TABLE_PREFIX, SYSTEM_TENANT,
+};
 use crate::catalog::{CatalogView, strip_tenant};
 use crate::partition::KEY_TABLE_SUFFIX;
 
@@ -43,8 +45,10 @@ pub(super) fn find_exemption(catalog: &CatalogView, request: &DataRequest) -> Op
     let table = catalog.get_collection(table)?;
     if let Some((SYSTEM_TENANT, name)) = table.name.split_once('/') {
         // Assignments and reports are retracted with their worker, and number one per replica.
+        // A view has one record of copies for each tenant that it has read.
         let is_bounded = name.starts_with(ASSIGNMENTS_TABLE_PREFIX)
             || name.starts_with(REPLICAS_TABLE_PREFIX)
+            || name == COPIES_TABLE
             || rows.iter().map(|row| i128::from(row.diff)).sum::<i128>() <= 0;
         return is_bounded.then_some(Exemption::SystemTable);
     }

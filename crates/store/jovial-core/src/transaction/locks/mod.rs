@@ -355,9 +355,12 @@ impl<R> LockTable<R> {
         let locks = self.held.iter().map(|entry| &entry.request);
         let blockers = locks
             .filter(|lock| own_id.is_none_or(|id| lock.id < id) && lock.is_written_by(transaction));
-        let is_read = |lock: &LockRequest| {
-            let mut reads = transaction.part.preconditions.iter();
-            reads.any(|read| lock.ranges.overlaps_range(read.collection, &read.range))
+        // The lock of a whole table does not tell which keys its owner will change.
+        let is_read = |LockRequest { ranges, .. }: &LockRequest| {
+            transaction.part.preconditions.iter().any(|read| {
+                ranges.overlaps_range(read.collection, &read.range)
+                    && !ranges.has_whole_table(read.collection)
+            })
         };
         match blockers.map(is_read).max() {
             None => WriteVerdict::Proceed,
