@@ -190,6 +190,28 @@ def test_end_slow_read_of_dropped_tenant(cluster):
         assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
 
 
+@pytest.mark.known_issue(
+    "a listen keeps its hold on a dropped tenant until it has sent the drop", strict=False
+)
+def test_end_slow_listen_of_dropped_tenant(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    cluster.upsert_rows("acme/orders", map(str, range(4000)), "v" * 10_000)
+    with contextlib.closing(cluster.connect_session()) as connection:
+        request = {"targets": [{"collection": "acme/orders"}]}
+        connection.request("POST", "/v1/listen", json.dumps(request))
+        response = connection.getresponse()
+        require_condition(response.status == 200, "the listen has failed")
+        cluster.run_step("tenant", "drop", "acme")
+
+        def read_and_check_erasure():
+            response.read(10**8 if is_control else 300_000)
+            return is_erased(cluster, "acme")
+
+        assert poll_until(read_and_check_erasure, 30, 1)
+
+
 LATE_DROPS = {
     "drop-tenant": ({"tenant": "acme"}, ("tenant", "drop", "acme", "--wait")),
     "drop-collections": ({"names": ["acme/orders"]}, ("collection", "drop", "acme/orders")),
