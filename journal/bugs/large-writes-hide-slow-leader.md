@@ -6,4 +6,4 @@
   link is not sampled, so it stayed at its value from before the fault.
 - **Fix:** A link is busy only once large frames have been arriving for 20 ms without a break.
 - **Test:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
-  `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin`, which has no large writes.
+  `replace_leader_whose_round_trip_rises_beside_large_writes`.

@@ -5,4 +5,4 @@
 - **Cause.** A node looked for changed quotas only when it admitted a request, so the idle time counted at the old rate.
 - **Fix.** It also looks whenever it checks its timeouts, at least every 100 ms.
 - **Cost.** An idle node scans the tenants after a change of the catalog.
-- **Test.** None since the refunds were removed. See [the list of loosened tests](../loosened-tests.md).
+- **Test.** `apply_raised_write_rate_while_tenant_is_idle`.

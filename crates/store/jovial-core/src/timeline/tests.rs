@@ -213,8 +213,10 @@ fn read_every_published_value_through_hubs_under_faults() {
 }
 
 fn check_reads_under_faults(has_hubs: bool) {
-    let (mut read_count, mut generation_count) = (0, 0);
-    for seed in 0..90 {
+    // A restart without a marker stalls reads, so the seeds with markers have their own counts.
+    let (mut read_counts, mut generation_counts) = ([0; 2], [0; 2]);
+    for seed in 0..130 {
+        let has_markers = (60..90).contains(&seed);
         let mut network = Network::new(seed, 6, if seed % 2 == 0 { 3 } else { 5 });
         (network.loss, network.delay) = (0.15, 0.6);
         // Each has its node, its gateway's batch, its ticket, its local floor and the least floor.
@@ -224,7 +226,7 @@ fn check_reads_under_faults(has_hubs: bool) {
             let node = network.random.random_range(0..6);
             match network.random.random_range(0..100) {
                 0 => {
-                    match seed >= 60 && network.random.random_bool(0.8) {
+                    match has_markers && network.random.random_bool(0.8) {
                         true => network.restart_node_with_bound(node),
                         false => network.restart_node(node),
                     }
@@ -271,15 +273,19 @@ fn check_reads_under_faults(has_hubs: bool) {
                     network.nodes[node].client.get_lowest_floor(ticket, local_floor) >= expected,
                     "seed={seed}"
                 );
-                read_count += 1;
+                read_counts[usize::from(has_markers)] += 1;
             }
             published =
                 network.nodes.iter().map(|node| node.client.published()).fold(published, Ord::max);
             assert!(published < network.config.ceiling, "seed={seed}");
         }
-        generation_count += network.config.generation - 1;
+        generation_counts[usize::from(has_markers)] += network.config.generation - 1;
     }
-    assert!(read_count > 50_000 && generation_count > 200, "{read_count}, {generation_count}");
+    assert!(read_counts[0] > 50_000 && read_counts[1] > 25_000, "read_counts={read_counts:?}");
+    assert!(
+        generation_counts[0] > 200 && generation_counts[1] > 100,
+        "generation_counts={generation_counts:?}"
+    );
 }
 
 /// Returns 5 replicas and 20 members, where node `index` has the hub `index % 5`.

@@ -587,9 +587,11 @@ fn spread_a_hot_tenant_only_when_its_load_lasts() {
     cluster.run_for(9);
     assert_eq!(count_hot_partitions(&cluster), 1);
     cluster.run_for(16);
-    assert!(count_hot_partitions(&cluster) >= 2);
-    cluster.run_for(35);
-    assert!(cluster.compute_imbalance() < HOT_RATIO, "{}", cluster.compute_imbalance());
+    assert!(count_hot_partitions(&cluster) >= 3);
+    for secs in [5, 30] {
+        cluster.run_for(secs);
+        assert!(cluster.compute_imbalance() < HOT_RATIO, "{}", cluster.compute_imbalance());
+    }
 }
 
 #[test]

@@ -188,6 +188,25 @@ fn count_no_silence_while_nodes_get_no_cpu() {
 }
 
 #[test]
+fn stamp_without_a_wait_after_a_restart_with_markers_and_clocks_an_hour_behind() {
+    let mut cluster = Cluster::start(3);
+    let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    let before = cluster.publish_stamp(1);
+    let restarted_at = cluster.now;
+    for id in (1..=3).map(NodeId) {
+        let node = cluster.nodes.get_mut(&id).unwrap();
+        node.wall_origin = node.wall_origin - 3600 * SECOND;
+        cluster.restart_node(id);
+    }
+    let after = cluster.publish_stamp(2);
+    assert!(before < after && after < before + 13 * SECOND);
+    assert!(cluster.now < restarted_at + 2 * SECOND, "wait={:?}", cluster.now - restarted_at);
+    let release_delay = cluster.run_until(|it| it.is_released(3, silent));
+    assert!(release_delay < 22 * SECOND, "release_delay={release_delay:?}");
+    assert!(cluster.publish_stamp(3) > after + 17 * SECOND);
+}
+
+#[test]
 fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     let mut cluster = Cluster::start(3);
     let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);

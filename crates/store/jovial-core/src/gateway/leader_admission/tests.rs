@@ -113,6 +113,24 @@ fn share_one_write_rate_among_gateways_and_parts() {
 }
 
 #[test]
+fn apply_raised_write_rate_while_tenant_is_idle() {
+    let [catalog, raised_catalog] = [(1, 1000), (2, 100_000)].map(|(version, rate)| {
+        create_catalog_at(version, Quota { write_bytes_per_sec: Some(rate), storage_bytes: None })
+    });
+    let mut admission = create_admission();
+    admission.check_timeouts(NOW, &catalog);
+    let share = create_share(1, ORDERS, 1_000_000, 1);
+    let touch = Touch::from_rows(ORDERS, &share.part.writes[0].1);
+    admission.write_rates.debit_rows(NOW, &catalog, &touch);
+    admission.check_timeouts(NOW, &raised_catalog);
+    let is_admitted_after = |secs| {
+        let (now, caller) = (NOW + Duration::from_secs(secs), (create_caller(2), Monotonic::MAX));
+        admission.admit_request(now, &raised_catalog, caller, &create_commit(ORDERS, 1)).is_ok()
+    };
+    assert_eq!([8, 10].map(is_admitted_after), [false, true]);
+}
+
+#[test]
 fn refuse_rows_under_storage_pressure() {
     let catalog = create_catalog(Quota::default());
     let mut admission = create_admission();

@@ -273,6 +273,15 @@ fn keep_debt_when_write_rate_is_lowered_and_raised() {
 }
 
 #[test]
+fn pay_charge_that_arrives_after_a_raise_at_the_raised_write_rate() {
+    let (mut sender, mut receiver) = (Node::new(1000), Node::new(1000));
+    assert!(sender.write_bytes(NOW, 1_000_000));
+    receiver.set_rate(Some(100_000));
+    receiver.rates.add_charges(NOW, Duration::ZERO, NodeId(1), &sender.take_charges());
+    receiver.assert_debt_secs(10);
+}
+
+#[test]
 fn forget_debt_and_pending_writes_with_removed_write_rate() {
     let mut node = Node::new(1000);
     assert!(

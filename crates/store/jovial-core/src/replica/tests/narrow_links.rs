@@ -17,6 +17,8 @@ struct Network {
     cluster: Cluster,
     routes: BTreeMap<u32, Routes>,
     get_bytes_per_sec: fn(u32, u32) -> u32,
+    /// The one-way delay of every link of node 1.
+    first_node_delay: Duration,
     /// The messages with their arrival times, by sender and recipient.
     queues: BTreeMap<(u32, u32), VecDeque<(Monotonic, PeerMessage)>>,
     /// The terms in which a leader has been ready. A split vote has none.
@@ -30,9 +32,14 @@ impl Network {
             (*id, Routes::new(&NodeConfig::new(NodeId(*id), 0), PlaneKind::Data, cluster.now))
         };
         let routes = cluster.nodes.keys().map(create_routes).collect();
-        let led_terms = BTreeSet::new();
-        let mut network =
-            Self { cluster, routes, get_bytes_per_sec, queues: BTreeMap::new(), led_terms };
+        let mut network = Self {
+            cluster,
+            routes,
+            get_bytes_per_sec,
+            first_node_delay: Duration::ZERO,
+            queues: BTreeMap::new(),
+            led_terms: BTreeSet::new(),
+        };
         network.run_for(1000);
         network
     }
@@ -68,7 +75,8 @@ impl Network {
                 }
             }
             for (&(from, to), queue) in &mut self.queues {
-                while let Some((_, message)) = queue.pop_front_if(|it| it.0 <= now) {
+                let delay = if from.min(to) == 1 { self.first_node_delay } else { Duration::ZERO };
+                while let Some((_, message)) = queue.pop_front_if(|it| it.0 + delay <= now) {
                     let input = Input::Peer { from: NodeId(from), message };
                     if let Some(Input::Peer { message: PeerMessage::Replica(message), .. }) =
                         self.routes.get_mut(&to).unwrap().filter_input(now, input)
@@ -112,6 +120,18 @@ fn keep_leader_whose_small_appends_saturate_its_links() {
         assert!(byte_count > 9_000_000, "entry_bytes={entry_bytes}, byte_count={byte_count}");
         assert_eq!(network.count_elections(), 0, "entry_bytes={entry_bytes}");
     }
+}
+
+#[test]
+fn replace_leader_whose_round_trip_rises_beside_large_writes() {
+    let mut network = Network::start(&[1, 2, 3], |_, _| 100_000_000);
+    // The delay rises so slowly that no node is ever silent.
+    for delay_millis in 1..=400 {
+        network.first_node_delay = Duration::from_millis(delay_millis);
+        network.run_writers(5, 1, 100_000);
+    }
+    assert!(matches!(network.cluster.find_leader(), Some(2 | 3)));
+    assert_eq!(network.count_elections(), 1);
 }
 
 #[test]
