@@ -46,12 +46,34 @@ The three changes of the second row were not measured apart. They cut the four w
 A follower at first protected a slow leader against a candidate on probation, which cost the two remaining seeds 2 s. It now suffices that one of the two has not been demoted.
 The 100 seeds were not repeated with that.
 
-Two causes remain. `experiments/overload/slow-node-verdict.patch` addresses both, and **has not run in the simulator.**
+Two stalls remain.
 
 | Fault | Seeds | Cause |
 |---|---|---|
 | `slow-network`, with timeouts of 300 ms | 3 of 99 wait for 3.2 to 3.6 s, and one seed of another build exceeded 5 s | A node that has just recovered reports its former delay for 3 s, which hides the next slow node |
 | `low-bandwidth`, with large commits | 3 of 84 exceed 5 s, and none of 120 others | In one traced seed, only chunks arrived from a follower. It probably counted as inactive, so its slow leader saw no faster quorum, and nobody campaigned |
+
+A second trace, of 6.7 s, confirms the second cause. The leader was slow for 4.2 s before it stepped down. The follower that it did not hear went on following its heartbeats, and the other had no reason to campaign.
+Three rules were tried, each cell in one run of the same seeds:
+
+- **A:** a node's reported delay is at most the longest of its last 16 ticks.
+- **B:** a follower from which only chunks arrive counts toward the quorum that could succeed a slow leader.
+- **C:** a follower that lags behind a slow leader campaigns every 500 ms.
+
+| Rules | `low-bandwidth` with large commits, seeds 8 to 107 | `slow-network` with timeouts of 300 ms, seeds 0 to 39 |
+|---|---|---|
+| None | 5 above 3 s, the longest 6.70 s | None above 5 s |
+| A and B | 3 above 3 s, the longest 3.41 s | Not run |
+| B and C | None above 3 s | 3.88, 4.45 and 4.84 s |
+| All three | None above 3 s | 3.44, 4.51 and 4.84 s |
+
+The last two rows are of a later commit than the first two.
+
+**A failed,** so the first cause is not the whole one. In the seeds with 4.5 and 4.8 s, the slow node's verdict came only at delays of 0.7 and 1.1 s, because a peer reported 250 ms.
+That peer was not identified. The previous slow node had been sent snapshots 4 s earlier.
+
+**B and C are in `experiments/overload/slow-node-verdict.patch`, and not in the product.** At 500 ms, a heartbeat ended each campaign of C's unit test at once, so the patch has 450 ms. With that it passes the unit tests of slow links,
+and has not run in the simulator. It needs the simulator's whole suite, in which `commit_beside_large_commits_while_one_node_has_low_bandwidth` should then stop failing.
 
 **Failed:** counting a late tick for the time that it took, so that a starved node needs three polls for its verdict and not six. One freeze then sufficed, and the node that resumed got no leadership back.
 

@@ -96,6 +96,7 @@ loss that it detected needs the same faults to go unnoticed. The copy removes th
 - The watermark names the record right after both syncs, unsynced. The fault tests of the serial design see that state, and pass unchanged. `tail_copy/tests.rs` has the
   state that a power loss leaves, with the damage that defeated the first copy: zeros from the record on, and a reverted file. The record is restored from both.
 - **One case is stricter than before.** A power loss that tears the record and also leaves garbage in a sector of the copy makes the node stale. The serial design never had both files in flight.
+  The disk then holds the same bytes as after damage to an acknowledged record and to its copy, so no rule at the start can tell the two apart. Only serial syncs avoid it, at 0.35 ms for each commit.
 
 `brief.toml` on 3 nodes with TLS, on an idle 32-core machine, for 12 s. Three runs alternated with three of the parent commit. The
 [shorter wait of replies to advances](advances.md#the-latency-of-an-advance) is in the same runs.
