@@ -4,5 +4,6 @@
 - **Shows as** `conflict` for a fifth of the commits whose keys nobody had changed.
 - **Cause:** a write that has read a locked range is refused at once, since the lock's owner is about to change it. That does not follow for a whole table.
 - **Fix:** such a write waits for the lock, and is then checked exactly.
-- **Cost:** one that does conflict learns of it only after that wait.
+  The same tester saw a distant keyed commit lock its tenant's whole table of keys, which stalled the other keyed commits for 5 s. That table is never locked whole.
+- **Cost:** a write that does conflict learns of it only after that wait. The distant keyed commit can time out beside a bulk load, as in 0.6.0.
 - **Test:** `delay_conditional_write_behind_the_lock_of_a_whole_table`.

@@ -107,7 +107,9 @@ impl Transaction {
         let targets = if unchecked_count >= min_count && elapsed >= min_elapsed {
             // The store needs no history for a table that has had no write since the read.
             let tables = BTreeSet::from_iter(read.chain(guards).map(|it| &it.collection));
-            Vec::from_iter(tables.into_iter().map(ReadTarget::all))
+            // Every keyed commit of a tenant writes its table of keys, and would wait for that lock.
+            let tables = tables.into_iter().filter(|it| !it.name().ends_with("/_idempotency"));
+            Vec::from_iter(tables.map(ReadTarget::all))
         } else if refusal_count >= CONFLICTS_BEFORE_RESERVING && !guards.is_empty() {
             let locks_reads = self.conflicts.has_caller_locks || self.must_merge_preconditions();
             let sent = self.list_sent_preconditions();
@@ -116,6 +118,9 @@ impl Transaction {
         } else {
             return Ok(());
         };
+        if targets.is_empty() {
+            return Ok(());
+        }
         // The new lock would wait for the previous one.
         let started_at = self.reservation.take().map(|it| it.started_at());
         let duration = estimate_lock_duration(max_attempt_duration);

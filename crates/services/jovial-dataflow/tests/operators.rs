@@ -490,7 +490,8 @@ fn complete_batch_of_tenant_whose_restarted_dataflow_is_gone() {
     insert_keys(&mut large, 0, 0..500);
     spawn_union(&budget, "quiet", 300, &sender);
     insert_keys(&mut large, 0, 500..3000);
-    drop((large, outputs.recv().unwrap()));
+    drop(large);
+    drop(outputs.recv_timeout(Duration::from_secs(60)).unwrap());
     spawn_union(&budget, "large", 300, &sender);
     outputs.recv_timeout(Duration::from_secs(3)).expect("the tenant is still backlogged");
 }
