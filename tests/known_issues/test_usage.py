@@ -4,6 +4,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from cluster import build_write, poll_until, wait_until
 
 TABLE = "acme/orders"
@@ -112,3 +114,18 @@ def test_keep_storage_quota_across_restart(cluster, is_control):
             cluster.run_step("read", TABLE, "--key", "k")
         assert not poll_until(lambda: commit_row().is_ok, 4, 0.02)
         assert "within its storage quota" not in cluster.run_step("events", "--limit", 200).text
+
+
+@pytest.mark.known_issue("A node keeps its count of reads in memory until its report", strict=False)
+def test_bill_reads_of_crashed_node(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", TABLE)
+    cluster.upsert_rows(TABLE, value="v" * ROW_BYTES)
+    cluster.run_step("read", TABLE)
+    if not is_control:
+        cluster.kill_nodes([0])
+        cluster.start_node(0)
+        cluster.wait_until_healthy()
+    timeout_secs = 3 * REPORT_INTERVAL_SECS
+    assert poll_until(lambda: get_usage(cluster, "read_bytes") >= ROW_BYTES, timeout_secs)

@@ -393,3 +393,25 @@ def test_report_lease_of_closed_client_as_ended_only_at_its_expiry(client: jovia
     client.close()
     assert lease.wait_until_ended(60)
     assert time.monotonic() - started_at >= 4
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a rename has no issue time")
+def test_keep_name_of_later_table_despite_late_rename(client: jovial.Client, table: str) -> None:
+    """A proxy delivers the first attempt after the caller has used the name again."""
+    call, copies = _connection.Session.call, []
+
+    def delay_rename(session: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        if not isinstance(request, api.RenameCollectionRequest):
+            return call(session, request, *arguments, **options)
+        copies.append(lambda: call(session, request, *arguments, **options))
+        raise jovial.IndeterminateError("the request was delayed")
+
+    with (
+        mock.patch.object(_connection.Session, "call", delay_rename),
+        pytest.raises(jovial.IndeterminateError),
+    ):
+        client.rename_collection(table, f"{table}-old")
+    client.rename_collection(table, f"{table}-archive")
+    client.create_collections(table)
+    deliver_copy(copies[0])
+    assert table in [it.name for it in client.list_collections(table.partition("/")[0])]
