@@ -42,7 +42,7 @@ const QUERY_CALLS: &[&str] = &[
 ];
 
 /// The calls that change whatever has a name when they run. Their callers may repeat them after a timeout
-/// and use the name again, so they are refused if they may have waited past their timeouts for a stalled session.
+/// and use the name again, so their timeouts include the time that they may have waited for a stalled session.
 const NAME_CALLS: &[&str] = &[
     "commit",
     "commit_stream",
@@ -77,8 +77,10 @@ pub async fn enforce_deadline(
         return refuse_call(request, error).await;
     }
     let (name, now) = (find_call_name(request.uri().path()), Instant::now());
+    let mut start = now;
     if name.is_some_and(|it| NAME_CALLS.contains(&it)) {
-        let max_age = now.saturating_duration_since(session.stalls.get_earliest_arrival(now));
+        start = session.stalls.get_earliest_arrival(now);
+        let max_age = now.saturating_duration_since(start);
         if max_age > timeout.unwrap_or(session.client.timeout()) {
             let message = format!(
                 "the call may have arrived while the session was stalled, longer ago than its timeout: \
@@ -91,7 +93,7 @@ pub async fn enforce_deadline(
     let encode_error = get_error_encoder(&request);
     let is_query = name.is_none_or(|it| QUERY_CALLS.contains(&it));
     let kind = if is_query { ErrorKind::Unavailable } else { ErrorKind::Indeterminate };
-    let deadline = now + timeout.min(MAX_TIMEOUT);
+    let deadline = start + timeout.min(MAX_TIMEOUT);
     let response = timeout_at(deadline, Client::run_with_deadline(deadline, next.run(request)));
     response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
 }

@@ -355,11 +355,13 @@ impl<R> LockTable<R> {
         let locks = self.held.iter().map(|entry| &entry.request);
         let blockers = locks
             .filter(|lock| own_id.is_none_or(|id| lock.id < id) && lock.is_written_by(transaction));
-        // The lock of a whole table does not tell which keys its owner will change.
+        // The lock of a whole table does not tell which keys its owner will change. But a vote cannot
+        // wait, and only a conflict makes its caller queue for the lock.
+        let can_wait = transaction.participants.is_empty();
         let is_read = |LockRequest { ranges, .. }: &LockRequest| {
             transaction.part.preconditions.iter().any(|read| {
                 ranges.overlaps_range(read.collection, &read.range)
-                    && !ranges.has_whole_table(read.collection)
+                    && !(can_wait && ranges.has_whole_table(read.collection))
             })
         };
         match blockers.map(is_read).max() {
