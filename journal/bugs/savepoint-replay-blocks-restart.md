@@ -7,3 +7,5 @@
   in proportion to its own entry, so the bytes of the log bound the replay. The stored form and all results are unchanged.
 - **Cost,** counted: about 30 bytes for each collection of each savepoint, or 30 MB at the limit, on the catalog's replicas.
 - **Tests.** `test_change_savepoint_at_cost_independent_of_other_savepoints`, and `match_a_plain_map_across_changes_and_checkpoints` for the results.
+- **The first test was too close to the noise,** and failed in CI with 0.21 s against a limit of 0.21. With 128 other savepoints, the fixed build took 1.2 to 1.8 times its baseline and the bug 5 times, against a limit of 2.
+  It now has 384 and a limit of 4, which allows the same cost for each. The fixed build takes 1.8 times its baseline, and the bug 14 to 18.

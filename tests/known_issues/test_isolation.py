@@ -180,8 +180,9 @@ def test_change_savepoint_at_cost_independent_of_other_savepoints(cluster, is_co
     create_savepoint("shop/sink", tables)
     baseline_secs = measure_advances()
     with ThreadPoolExecutor(8) as executor:
-        names = [f"sink-{index}" for index in range(0 if is_control else 128)]
+        names = [f"sink-{index}" for index in range(0 if is_control else 384)]
         list(executor.map(lambda name: create_savepoint(name, tables), names))
     # The bug delays every advance, and a checkpoint or a busy machine only some.
     loaded_secs = min(measure_advances() for _ in range(3))
-    assert loaded_secs < 2 * baseline_secs + 0.05
+    # CPU time varies twofold with the machine's load. The bug adds a baseline per 32 savepoints.
+    assert loaded_secs < 4 * baseline_secs + 0.05
