@@ -263,7 +263,7 @@ impl CatalogState {
             }
             Action::FinishErasure { unerased_nodes } => {
                 if version >= StoredVersion::V6 {
-                    self.record_erased_tenants();
+                    self.record_erased_tenants(timestamp);
                 }
                 self.erase_used_names();
                 let change = self.finish_erasure(unerased_nodes);

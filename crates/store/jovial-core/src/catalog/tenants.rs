@@ -195,10 +195,10 @@ impl CatalogState {
     }
 
     /// Records the tenants that `finish_erasure` is about to remove.
-    pub(super) fn record_erased_tenants(&mut self) {
-        // Callers compare it with the timeline, which a command's system time need not follow. The
-        // mark is at most one report old at the drop, and the confirmation has passed since.
-        let erased_at = self.view.erasure().timestamp + CONFIRMATION_PERIOD;
+    pub(super) fn record_erased_tenants(&mut self, system_time: Timestamp) {
+        // Callers compare it with the timeline, which a slow clock trails. The mark is at most one
+        // report old at the drop, and the confirmation has passed since.
+        let erased_at = system_time.max(self.view.erasure().timestamp + CONFIRMATION_PERIOD);
         let erasing =
             self.view.iter_dropped_tenants().filter(|it| it.state == TenantState::Erasing);
         let erased = erasing.map(|it| ErasedTenant { id: it.id, name: it.name.clone(), erased_at });
