@@ -18,7 +18,7 @@ class Link:
     def __init__(self, cluster, delay_secs=0, bytes_per_sec=None):
         self.cluster, self.delay_secs, self.bytes_per_sec = cluster, delay_secs, bytes_per_sec
         self.is_open, self.lock = threading.Event(), threading.Lock()
-        self.free_at, self.sent_bytes = 0.0, 0
+        self.free_at, self.sent_bytes, self.received_bytes = 0.0, 0, 0
         self.is_open.set()
         cluster.cleanup_stack.callback(self.is_open.set)
 
@@ -49,17 +49,21 @@ class Link:
 
     def forward_connection(self, client, node):
         with client, node:
-            replies = start_thread(self.forward_bytes, node, client, False)
-            self.forward_bytes(client, node, bool(self.bytes_per_sec))
+            replies = start_thread(self.forward_bytes, node, client, True)
+            self.forward_bytes(client, node, False)
             replies.join()
 
-    def forward_bytes(self, source, destination, is_limited):
+    def forward_bytes(self, source, destination, is_reply):
+        is_limited = self.bytes_per_sec and not is_reply
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             chunks = receive_chunks(source, 8192 if is_limited else 65536)
             for chunk in self.delay_chunks(chunks) if self.delay_secs else chunks:
                 if is_limited:
                     self.wait_for_capacity(len(chunk))
+                if is_reply:
+                    with self.lock:
+                        self.received_bytes += len(chunk)
                 self.is_open.wait()
                 destination.sendall(chunk)
         self.is_open.wait()
