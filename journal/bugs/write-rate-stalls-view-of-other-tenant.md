@@ -12,11 +12,12 @@
 - **Tests.** `advance_view_while_appends_of_other_tenant_wait_for_its_write_rate` and `pass_queued_dataflows_of_backlogged_tenant`.
 - **Second fix.** A dataflow that was first stayed first, so if its batch did not fit beside the delayed outputs, every other batch waited with it.
   Letting a second one take free memory could deadlock the two. So the first one now discards its input: it restarts once another tenant waits and it
-  has waited for about as long as its restart takes. Its tenant is then backlogged until one of the larger outputs has been appended.
+  has waited for about as long as its restart takes. The view is then backlogged until one of the larger outputs has been appended.
   That costs one rebuild of the view. The test is `pass_first_dataflow_that_waits_for_outputs_of_other_tenants`.
 - **Its regression,** which a tester of the workers found: a union that had outgrown the budget failed for good, since its restart needed the whole snapshot.
   A dataflow now sums its net output, and keeps waiting unless that fits. The test is `restart_no_dataflow_whose_snapshot_exceeds_the_budget`.
+- **A second regression,** from the same tester: the whole tenant was backlogged after the restart, even once that view was dropped, since the budget could not tell
+  its dataflows apart. They now carry their view's id. The tenant's other views go behind other tenants' in the queue, which therefore wait for one restart
+  at most. The test is `complete_batch_of_tenant_whose_restarted_dataflow_is_gone`.
 - **Open.** Delayed outputs keep their memory, so a batch that does not fit beside them still waits for their tenants' write rates. A fix must
   discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`.
-  The same tester found that the tenant stays backlogged after that view's drop, which is new: `complete_batch_of_tenant_whose_restarted_dataflow_is_gone`.
-  The restart was kept, since without it the batch stalls every tenant.

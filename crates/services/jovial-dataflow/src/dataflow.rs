@@ -67,6 +67,13 @@ impl OperatorDataflow {
         }
     }
 
+    /// Distinguishes this dataflow and its restarts from its tenant's other views, which then do not
+    /// wait with it after it has restarted for other tenants.
+    pub fn with_view_id(mut self, view_id: u64) -> Self {
+        self.memory.owner.view_id = view_id;
+        self
+    }
+
     /// Counts `byte_count` as state, for memory that the caller keeps as long as the dataflow. Call
     /// it before the first insertion. Fails like [`Self::check_insertions`].
     pub fn reserve_overhead(&mut self, byte_count: usize) -> Result<()> {

@@ -12,7 +12,8 @@
 //! tenants' pass them. A batch within an account's equal part of the shared 1/16 is exempt.
 //!
 //! A first dataflow can still find no room beside delayed outputs. If other tenants wait behind it, it
-//! restarts, and its tenant is backlogged until one of the larger of those outputs has been appended.
+//! restarts, and its view is backlogged until one of the larger of those outputs has been appended.
+//! Other tenants' dataflows pass its tenant's meanwhile, so that they wait for one restart at most.
 //! One whose snapshot might not fit keeps waiting, since its restart would fail it.
 
 use std::cell::Cell;
@@ -52,8 +53,8 @@ pub struct MemoryBudget {
 #[derive(Default)]
 struct Ledger {
     total: Usage,
-    /// The ids and tenants of the accounts that the shared memory did not suffice for.
-    queue: VecDeque<(u64, Arc<str>)>,
+    /// The ids and owners of the accounts that the shared memory did not suffice for.
+    queue: VecDeque<(u64, Owner)>,
     /// The account of `queue` that may take all free memory.
     first_account_id: Option<u64>,
     last_account_id: u64,
@@ -64,8 +65,15 @@ struct Ledger {
     last_output_id: u64,
     /// The sizes of the outputs that are not empty, by id.
     outputs: BTreeMap<u64, usize>,
-    /// For each tenant whose dataflow has restarted for other tenants, the outputs of which it awaits one.
-    awaited_outputs: BTreeMap<Arc<str>, Vec<u64>>,
+    /// For each view whose dataflow has restarted for other tenants, the outputs of which it awaits one.
+    awaited_outputs: BTreeMap<Owner, Vec<u64>>,
+}
+
+/// The view of an account. A restarted dataflow has a new account with the same owner.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Owner {
+    tenant: Arc<str>,
+    pub view_id: u64,
 }
 
 #[derive(Default, PartialEq)]
@@ -92,23 +100,24 @@ impl Ledger {
         }
     }
 
-    /// `tenant` must have an account. The only tenant of a budget is never backlogged.
-    fn is_backlogged(&self, tenant: &str, limit_bytes: usize) -> bool {
+    /// `owner` must have an account. The only tenant of a budget is never backlogged.
+    fn is_backlogged(&self, owner: &Owner, limit_bytes: usize) -> bool {
+        let output_bytes = self.tenants[&owner.tenant].output_bytes;
         self.tenants.len() > 1
-            && (self.tenants[tenant].output_bytes > (limit_bytes - self.total.state_bytes) / 8
-                || self.awaited_outputs.contains_key(tenant))
+            && (output_bytes > (limit_bytes - self.total.state_bytes) / 8
+                || self.awaited_outputs.contains_key(owner))
     }
 
-    /// Makes `tenant` backlogged, and returns `true`, if its first dataflow waits for outputs while
+    /// Makes `owner` backlogged, and returns `true`, if its dataflow waits for outputs while
     /// another tenant's could take its place.
-    fn yield_to_other_tenant(&mut self, tenant: &Arc<str>, limit_bytes: usize) -> bool {
-        let mut others = self.queue.iter().filter(|(_, other)| other != tenant);
+    fn yield_to_other_tenant(&mut self, owner: &Owner, limit_bytes: usize) -> bool {
+        let mut others = self.queue.iter().filter(|(_, other)| other.tenant != owner.tenant);
         if self.outputs.is_empty() || others.all(|(_, it)| self.is_backlogged(it, limit_bytes)) {
             return false;
         }
         let mean_bytes = self.outputs.values().sum::<usize>() / self.outputs.len();
         let large = self.outputs.iter().filter(|(_, bytes)| **bytes >= mean_bytes);
-        self.awaited_outputs.insert(Arc::clone(tenant), large.map(|(id, _)| *id).collect());
+        self.awaited_outputs.insert(owner.clone(), large.map(|(id, _)| *id).collect());
         true
     }
 
@@ -117,7 +126,9 @@ impl Ledger {
         if self.first_account_id.is_some() {
             return false;
         }
-        let first = self.queue.iter().find(|(_, tenant)| !self.is_backlogged(tenant, limit_bytes));
+        let has_yielded = |tenant| self.awaited_outputs.keys().any(|it| &it.tenant == tenant);
+        let ready = self.queue.iter().filter(|(_, owner)| !self.is_backlogged(owner, limit_bytes));
+        let first = ready.min_by_key(|(_, owner)| has_yielded(&owner.tenant));
         self.first_account_id = first.map(|(id, _)| *id);
         self.first_account_id.is_some()
     }
@@ -173,7 +184,7 @@ impl Drop for Reservation {
 pub(crate) struct MemoryAccount {
     budget: Arc<MemoryBudget>,
     id: u64,
-    tenant: Arc<str>,
+    pub owner: Owner,
     /// At most the reserved bytes.
     used_bytes: Cell<usize>,
     usage: Cell<Usage>,
@@ -197,7 +208,7 @@ impl MemoryAccount {
         Self {
             budget,
             id,
-            tenant,
+            owner: Owner { tenant, view_id: 0 },
             used_bytes,
             usage,
             checked_bytes,
@@ -284,7 +295,7 @@ impl MemoryAccount {
                 let shared_limit_bytes = (limit_bytes - total.state_bytes) / 16;
                 let is_exempt = temporary_bytes <= shared_limit_bytes / ledger.account_count;
                 let has_room_for_output = added_bytes + buffer_bytes <= free_bytes
-                    && !ledger.is_backlogged(&self.tenant, limit_bytes);
+                    && !ledger.is_backlogged(&self.owner, limit_bytes);
                 total.shared_bytes + added_bytes + temporary_bytes <= shared_limit_bytes
                     && (is_exempt || has_room_for_output)
             };
@@ -297,7 +308,7 @@ impl MemoryAccount {
                 let wait_time = first_since.get_or_insert_with(Instant::now).elapsed();
                 if wait_time >= WAIT_INTERVAL * interval_limit as u32
                     && self.can_restart(available_bytes)
-                    && ledger.yield_to_other_tenant(&self.tenant, limit_bytes)
+                    && ledger.yield_to_other_tenant(&self.owner, limit_bytes)
                 {
                     return describe_failure(
                         ErrorKind::Overloaded,
@@ -308,7 +319,7 @@ impl MemoryAccount {
             } else if ledger.queue.iter().any(|(id, _)| *id == self.id) {
                 self.budget.released.wait(&mut ledger);
             } else {
-                ledger.queue.push_back((self.id, Arc::clone(&self.tenant)));
+                ledger.queue.push_back((self.id, self.owner.clone()));
             }
         }
     }
@@ -330,10 +341,10 @@ impl MemoryAccount {
         let mut ledger = self.budget.ledger.lock();
         ledger.replace_usage(&self.usage, Usage { reserved_bytes, state_bytes, shared_bytes });
         ledger.total.reserved_bytes += byte_count;
-        ledger.update_tenant(&self.tenant, |it| it.output_bytes += byte_count);
+        ledger.update_tenant(&self.owner.tenant, |it| it.output_bytes += byte_count);
         let append_buffer_bytes = MAX_APPEND_BUFFER_BYTES.min(2 * byte_count);
         ledger.append_buffer_bytes += append_buffer_bytes;
-        let (budget, tenant) = (Arc::clone(&self.budget), Arc::clone(&self.tenant));
+        let (budget, tenant) = (Arc::clone(&self.budget), Arc::clone(&self.owner.tenant));
         ledger.last_output_id += 1;
         let id = ledger.last_output_id;
         ledger.outputs.extend((byte_count > 0).then_some((id, byte_count)));
@@ -366,7 +377,7 @@ impl Drop for MemoryAccount {
         self.leave_queue(Usage::default());
         let mut ledger = self.budget.ledger.lock();
         ledger.account_count -= 1;
-        ledger.update_tenant(&self.tenant, |it| it.account_count -= 1);
+        ledger.update_tenant(&self.owner.tenant, |it| it.account_count -= 1);
         self.budget.released.notify_all();
     }
 }

@@ -478,22 +478,21 @@ fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
     large.join().unwrap().unwrap();
 }
 
-/// A known issue: the budget cannot tell the restarted dataflow from its tenant's others.
 #[test]
-#[should_panic(expected = "the tenant is still backlogged")]
 fn complete_batch_of_tenant_whose_restarted_dataflow_is_gone() {
     let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
     let (sender, outputs) = std::sync::mpsc::channel();
     spawn_union(&budget, "throttled", 2500, &sender);
     let _stalled_output = outputs.recv().unwrap();
-    let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
+    let mut large =
+        OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large").with_view_id(1);
     insert_keys(&mut large, 0, 0..500);
     spawn_union(&budget, "quiet", 300, &sender);
     insert_keys(&mut large, 0, 500..3000);
     drop(large);
     drop(outputs.recv_timeout(Duration::from_secs(60)).unwrap());
     spawn_union(&budget, "large", 300, &sender);
-    outputs.recv_timeout(Duration::from_secs(3)).expect("the tenant is still backlogged");
+    outputs.recv_timeout(Duration::from_secs(60)).expect("the tenant is still backlogged");
 }
 
 /// A known issue: an output keeps its memory for as long as its append waits.

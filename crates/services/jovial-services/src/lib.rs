@@ -36,7 +36,8 @@ impl Workload for OperatorWorkload {
         let budget = Arc::clone(&MEMORY_BUDGET);
         let (tenant, _) = split_collection_name(&view.output.name)?;
         let mut dataflow =
-            OperatorDataflow::with_tenant(view.plan.parse()?, view.inputs.len(), budget, tenant);
+            OperatorDataflow::with_tenant(view.plan.parse()?, view.inputs.len(), budget, tenant)
+                .with_view_id(view.output.id.0.into());
         dataflow.reserve_overhead(VIEW_OVERHEAD_BYTES)?;
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }
