@@ -12,3 +12,4 @@
   A creation repairs only its own tenants' interrupted calls. A replica that decides whether to take over can wait 250 ms more.
 - **Tests.** In `tests/known_issues/test_isolation.py`: `test_list_views_without_loading_plans_of_other_tenants`, `test_limit_view_definitions_of_each_tenant`
   and `test_keep_worker_alive_beside_failed_views_of_other_tenant`.
+- **Expected failures.** `test_drop_table_without_reading_plans_of_other_tenant`, whose drop reads 2.9 MB beside 1 MB of another tenant's plans, and `test_count_view_definitions_toward_size_of_tenant`.

@@ -14,3 +14,4 @@ Starting a successor at its predecessor's upper was the alternative. It needs a 
 row when its time comes, unless the caller passes the version. A listen on a closed source still delivers rows that are over 5 s ahead at once.
 
 **Tests.** `refuse_precondition_on_freshest_read_of_leading_source_in_its_successor` and `reveal_no_future_time_unless_the_caller_gives_the_version`.
+The expected failure for the closed source is `test_report_no_future_upper_of_closed_source`.

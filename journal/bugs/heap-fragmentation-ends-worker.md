@@ -13,3 +13,4 @@
 - **Cost,** counted: one to three reads of `/proc/self/status` for each 256 KiB. If only idle views pin the heap, the growing view stands still, and
   its cause says so, until those grow or the worker is replaced.
 - **Tests.** `keep_worker_alive_when_larger_rows_replace_most_rows` and `restart_only_growing_dataflow_while_heap_has_no_room`.
+  The expected failure for a view that stands still is `test_advance_growing_view_beside_fragmented_heap`.

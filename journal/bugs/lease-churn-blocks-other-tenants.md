@@ -8,3 +8,5 @@
   in 16 sessions with one credential still fill its share. Sessions with different credentials have separate shares.
 - **Cost.** A tenant opens at most 80 leases and leaderships a second in each session.
 - **Test.** `test_count_closed_leases_toward_share_of_tenant`.
+- **Open.** On real processes, four tenants filled the credential's share through 13 sessions in 8 s, and further openings waited for 17 s, until the first leases were released.
+  That takes 35 to 50 s of CPU time and 2 GB, so the expected failure is a test of the authority: `leave_leases_for_other_tenants_of_sessions`.

@@ -14,3 +14,4 @@
 - **Attempt:** In `1fa34f1`, a listen could cross a gap, so that the view kept its state. It was reverted, since exploratory testing found three hangs in it:
   a view rebuilt itself while a gap ended in the future, never caught up if gaps began at another input's updates, and stopped at 1,024 gaps
   within its retention.
+- **Expected failure:** `test_read_view_between_frequent_gaps`.

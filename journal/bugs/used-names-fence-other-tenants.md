@@ -9,3 +9,4 @@
 - **Rejected:** a time for each word does not help a stream that is older than the drops. A stream cannot list its tables, since its only row is its position and its metadata is its epoch.
 - **Cost:** at most 3 MB of the catalog's checkpoint in place of 0.7 MB (counted). Each source of a tenant with an erased one's name is a replacement, as in a restored cluster.
 - **Tests:** `keep_the_names_of_a_tenant_apart_from_those_that_fill_the_filters`, `forget_the_used_names_of_an_erased_tenant`, `refuse_name_of_an_erased_tenant_only_for_a_stream_that_may_have_written_it`.
+- **Open:** a tenant's own filter still has false positives. `test_continue_stream_on_table_with_unused_name` shows one with two names that collide.

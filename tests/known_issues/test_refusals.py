@@ -1,22 +1,22 @@
 """A refusal must have a true cause and the right kind, and must not be omitted."""
 
 import json
-import os
 import shutil
-from pathlib import Path
 
 import pytest
 
-from cluster import build_write, format_line, require_condition, wait_until
+from cluster import (
+    build_write,
+    format_line,
+    poll_until,
+    require_condition,
+    retry_request,
+    wait_until,
+)
 
 TABLE, STREAM = "acme/orders", "acme/stream"
 # Both have the same word and the same bits in the catalog's filter of dropped names.
 COLLIDING_NAMES = ("acme/events-1386260", "acme/events-3502780")
-
-
-def commit_stream(cluster, table, keys):
-    lines = "".join(format_line([build_write(table, key)]) for key in keys)
-    return cluster.run_command("commit", "--stream", STREAM, stdin_text=lines)
 
 
 @pytest.mark.known_issue("the filter of a tenant's dropped names has false positives")
@@ -84,20 +84,95 @@ def test_report_kind_of_refused_first_import(cluster, is_control):
     assert wait_until("a refusal", find_refusal).error == "compacted"
 
 
-@pytest.mark.known_issue("release 0.6.0 takes a token with `lines:` for another writer's")
-def test_refuse_other_input_of_stream_after_roll_back(cluster, is_control, monkeypatch):
-    previous_executable = os.environ.get("JOVIAL_PREVIOUS_EXECUTABLE")
-    if not previous_executable:
-        pytest.skip("JOVIAL_PREVIOUS_EXECUTABLE is not set")
+@pytest.mark.known_issue("a restore checks no new name for those that the system reserves")
+@pytest.mark.parametrize("name", ["acme/_idempotency", "system/clusters"])
+def test_refuse_restore_as_reserved_name(cluster, is_control, name):
+    """The control renames the table, which is refused."""
+    backup = cluster.directory / "backup"
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", TABLE)
+    cluster.upsert_rows(TABLE)
+    cluster.run_command("backup", backup).require_success()
+    restore = ("restore", backup, "--collection", TABLE, "--as", name)
+    command = ("collection", "rename", TABLE, name) if is_control else restore
+    response = retry_request(lambda: cluster.run_command(*command))
+    assert not response.require_success(unless="invalid").is_ok
 
-    def select_previous_release():
-        monkeypatch.setattr("cluster.BINARY", Path(previous_executable).resolve())
 
-    select_previous_release()
+@pytest.mark.known_issue("`system/copies` has the names of tenants, and not their ids")
+def test_drop_later_tenant_beside_view_of_erased_one(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.run_step("collection", "create", TABLE)
     if not is_control:
-        monkeypatch.undo()
-    commit_stream(cluster, TABLE, "ab").require_success()
-    select_previous_release()
-    assert not commit_stream(cluster, TABLE, "xyz").require_success(unless="conflict").is_ok
+        cluster.run_step(
+            "view", "create", "partner/v", "--cluster=c1", "--op=count", "--input", TABLE
+        )
+    erasure = retry_request(
+        lambda: cluster.run_command("tenant", "drop", "acme", "--force", "--wait")
+    )
+    erasure.require_success(unless="not_found")
+    cluster.run_step("collection", "create", "acme/other")
+    drop = retry_request(lambda: cluster.run_command("tenant", "drop", "acme"))
+    assert drop.require_success(unless="may have rows").is_ok
+
+
+@pytest.mark.known_issue("only the catalog checks the zone of a node that has joined")
+def test_refuse_invalid_zone_at_restart(cluster, is_control):
+    cluster.start_store(node_count=1)
+    # The control is a new node.
+    index = 1 if is_control else 0
+    if not is_control:
+        cluster.kill_nodes([0])
+    cluster.start_node(index, "--zone", "z" * 300)
+    name = f"node{index}"
+    cluster.allow_exit(name)
+    wait_until("a refusal", lambda: "zone name must have" in cluster.read_log(name))
+    assert poll_until(lambda: cluster.processes[name].poll(), 2)
+
+
+@pytest.mark.known_issue("each staged chunk has its own timeout", strict=False)
+def test_refuse_large_commit_over_quota_within_timeout(cluster, is_control):
+    timeout_secs = 6
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", TABLE)
+    cluster.upsert_rows(TABLE, "abc", "v" * 900_000)
+    cluster.run_step("tenant", "set-quota", "acme", "--storage", "1MiB")
+
+    def commit_rows(row_count):
+        line = format_line([build_write(TABLE, str(it), "v" * 100_000) for it in range(row_count)])
+        arguments = ("commit", "--timeout", f"{timeout_secs}s")
+        return cluster.run_command(*arguments, stdin_text=line, kill_after_secs=2 * timeout_secs)
+
+    wait_until("an enforced quota", lambda: "storage quota" in commit_rows(1).text)
+    assert commit_rows(1 if is_control else 100).error == "overloaded"
+
+
+@pytest.mark.known_issue("a precondition shares the check and the message of a write")
+def test_name_precondition_as_cause_of_refusal_on_source(cluster, is_control):
+    source = "acme/events"
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.call_step("create-collections", names=[TABLE])
+    cluster.call_step("create-collections", names=[source], kind="source")
+    timestamp = cluster.upsert_rows(TABLE)
+    precondition = {"table": TABLE if is_control else source, "read_timestamp": timestamp}
+    fields = {"preconditions": [precondition], "writes": [build_write(TABLE)]}
+    commit = retry_request(lambda: cluster.call_session("commit", **fields))
+    assert commit.error != "invalid" or "precondition" in commit.text, commit
+
+
+@pytest.mark.known_issue("a new table of keys does not show that an earlier one was dropped")
+def test_apply_key_once_after_drop_of_its_table_of_keys(cluster, is_control):
+    """The manual of release 0.6.0 has that drop as a step of a tenant's restore."""
+    ledger = "billing/ledger"
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", TABLE, ledger)
+    fields = {"idempotency_key": "acme/order-17", "writes": [build_write(ledger)]}
+    cluster.call_step("commit", **fields)
+    if not is_control:
+        drop = retry_request(lambda: cluster.run_command("collection", "drop", "acme/_idempotency"))
+        drop.require_success(unless="not_found")
+    repeat = retry_request(lambda: cluster.call_session("commit", **fields))
+    repeat.require_success(unless="compacted")
+    assert [row["count"] for row in cluster.run_step("read", ledger).body["rows"]] == [1]

@@ -1,0 +1,7 @@
+# A node restarts with an invalid zone
+
+- **Found by** a tester of the fixes for links.
+- **Symptom.** With a `--zone` of 300 bytes, a node that had joined logged a warning and kept its zone. A new node exits.
+- **Cause.** Only the catalog checks the name, and a node does not wait for that at a restart.
+- **Open.** The fix is a check of the option when it is parsed.
+- **Expected failure.** `test_refuse_invalid_zone_at_restart`.
