@@ -403,6 +403,25 @@ fn leave_leases_for_other_principals() {
     authority.expect_leader(lease, 1);
 }
 
+/// A known issue: sessions open their callers' leases under their own credential.
+#[test]
+#[should_panic(expected = "other tenants have filled the sessions' share")]
+fn leave_leases_for_other_tenants_of_sessions() {
+    // Each of two tenants may have 1,600 unreleased leases in each of 16 sessions.
+    const LEASE_COUNT: u128 = 2 * 1600 * 16;
+    let mut authority = TestAuthority::new(Floors::default());
+    let build_opening = |token: u128, tenant: &str| AuthorityRequest::OpenLease {
+        token,
+        owner: Owner { cluster: Some(format!("tenant/{tenant}/jobs")), ..Owner::default() },
+        duration: DEFAULT_LEASE_DURATION,
+    };
+    let tenants = ["first", "second"].into_iter().cycle();
+    let openings = (1..=LEASE_COUNT).zip(tenants).map(|(token, it)| build_opening(token, it));
+    authority.send_batch("session", openings);
+    let results = authority.send_batch("session", [build_opening(LEASE_COUNT + 1, "quiet")]);
+    assert!(results[0].is_ok(), "other tenants have filled the sessions' share");
+}
+
 /// The second recovery starts from a replica that lacks the first.
 #[test]
 fn issue_no_value_twice_across_recoveries() {
