@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use jovial_proto::control::NodeAddress;
+use jovial_proto::control::{NodeAddress, validate_name};
 use serde::Deserialize;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
@@ -31,7 +31,7 @@ pub struct StoreConfig {
     /// The only cluster that the node joins or runs in.
     pub cluster_id: Option<u64>,
     pub data_dir: Option<PathBuf>,
-    /// The failure domain, which is recorded when the node first joins.
+    /// The failure domain, which the node records in the catalog. An empty one keeps the recorded zone.
     pub zone: String,
     /// A directory on a memory file system that outlives the process and not the machine's boot.
     pub marker_dir: PathBuf,
@@ -132,6 +132,9 @@ impl StoreConfig {
                 .is_ok_and(|address: std::net::SocketAddr| address.ip().is_unspecified()),
             "other machines cannot connect to {advertised}: pass --advertise HOST:PORT"
         );
+        if !self.zone.is_empty() {
+            validate_name("zone", &self.zone)?;
+        }
         let memory_limit = self.memory_limit.unwrap_or(MIN_MEMORY_LIMIT);
         ensure!(
             memory_limit >= MIN_MEMORY_LIMIT,
