@@ -116,7 +116,6 @@ def test_drop_later_tenant_beside_view_of_erased_one(cluster, is_control):
     assert drop.require_success(unless="may have rows").is_ok
 
 
-@pytest.mark.known_issue("only the catalog checks the zone of a node that has joined")
 def test_refuse_invalid_zone_at_restart(cluster, is_control):
     cluster.start_store(node_count=1)
     # The control is a new node.
@@ -130,7 +129,6 @@ def test_refuse_invalid_zone_at_restart(cluster, is_control):
     assert poll_until(lambda: cluster.processes[name].poll(), 2)
 
 
-@pytest.mark.known_issue("each staged chunk has its own timeout", strict=False)
 def test_refuse_large_commit_over_quota_within_timeout(cluster, is_control):
     timeout_secs = 6
     cluster.start_store(node_count=1)
@@ -147,7 +145,6 @@ def test_refuse_large_commit_over_quota_within_timeout(cluster, is_control):
     assert commit_rows(1 if is_control else 100).error == "overloaded"
 
 
-@pytest.mark.known_issue("a precondition shares the check and the message of a write")
 def test_name_precondition_as_cause_of_refusal_on_source(cluster, is_control):
     source = "acme/events"
     cluster.start_store(node_count=1)

@@ -79,7 +79,7 @@ impl Call {
 }
 
 /// The end of an attempt with no result.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Failure {
     /// Never `Refusal::Error`.
     Refused(Refusal),

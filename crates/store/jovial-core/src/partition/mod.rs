@@ -306,7 +306,9 @@ impl Partition {
         if state.kind != expected_kind {
             let hint = match state.kind {
                 CollectionKind::Table => "a table, which only transactions write",
-                CollectionKind::Source => "a source, which only its write handle writes",
+                CollectionKind::Source => {
+                    "a source, which only its write handle writes, and which takes no precondition"
+                }
             };
             return Err(refuse(ErrorKind::Invalid, format!("collection {collection} is {hint}")));
         }
