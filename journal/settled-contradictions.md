@@ -17,9 +17,9 @@ It is narrowed only where it was never meant to cover the case, as for a fault b
 | A new cluster on the same machines starts above the old one in any case | Not after a reboot | Text, and that known issue | The bound is on a memory file system, and the page now says so |
 | Every timestamp up to a continuous backup's last upper can be restored | Some intervals cannot, and swaps caused one that no page listed | True | A swap leaves no gap, and every other gap is printed with the next upper, before anything claims it |
 | The replicator commits one transaction for each of PostgreSQL's | It showed states that PostgreSQL never had | True, with one known issue | It checks the catalog before it commits. A partition that lives only between two checks is missed |
-| A drop erases a tenant's rows from every live disk | Late writes were logged, and other tenants' views kept copies | True | A late write is refused before it is logged. The drop is a `conflict` while another tenant's view reads the tenant or ever has, unless it is forced |
+| A drop erases a tenant's rows from every live disk | Late writes were logged, and other tenants' views kept copies | True, with one known issue | A late write is refused before it is logged. The drop is a `conflict` while another tenant's view reads the tenant or ever has, unless it is forced. A restore [forgets the former readers](bugs/restore-forgets-former-readers.md) |
 | Tenants are never removed | A drop removes them | Text | Stale |
-| `stored_bytes` is a tenant's size, for billing | It was an upper bound without a quota | True | It is the live size for every tenant, or `null` while unknown |
+| `stored_bytes` is a tenant's size, for billing | It was an upper bound without a quota | Open | It is the live size for every tenant, or `null` while unknown. But steady writes keep [up to 1/16 of garbage](bugs/steady-writes-keep-garbage-in-size.md) in it, a known issue |
 | The store works at its peak whatever is offered | On one core, goodput falls to a half or a quarter | Open | A known issue |
 | A slow minority stalls its collections for one election | Stalls of 2 to 10 s were measured | Open | Known issues: narrow links, a starved node and the loss of a zone under load |
 | For a paused client, only the collections that it holds wait | Its locks block writers for 4.75 s | Text | The first was about compaction. It now names the locks, which a paused owner must keep for some time to be of use |
@@ -35,7 +35,7 @@ It is narrowed only where it was never meant to cover the case, as for a fault b
 | A savepoint's since is never compacted | A get is `compacted` at 0, and after a forced recovery | Text | Compaction never passes it. Those times were never written, or were lost, and the field's comment says so |
 | A release freezes its schemas, and any process can go back | Version 6 was not frozen, and the roll was measured between development builds | True | It is frozen, and CI rolls between 0.6.0 and the current build. The measurement says which builds it had |
 | Any one live node in `--store` is enough | Most addresses must count for the cluster | Text | One is enough with advertised addresses or `--cluster-id`. Otherwise it may be another cluster's |
-| `--memory-limit` is the node's resident memory | Some uses have no budget, or are "outside the limit" | Text, and open | Those are outside the engine's share, and the node measures them with the rest. Millions of tiny rows a second still exceed a small limit, a known issue |
+| `--memory-limit` is the node's resident memory | Some uses have no budget, or are "outside the limit" | Text, and true | Those are outside the engine's share, and the node measures them with the rest. [Tiny rows](bugs/tiny-rows-exceed-memory-limit.md) now count with their index |
 | A tenant over its quota can always retract, delete and truncate | Some of those are refused | Open | A delete that must cancel a negative count is a known issue. The allowance bounds only retractions of absent rows, which add data |
 | A view that does not fit fails alone | Buffers aborted its worker | True | Input pages have a budget, and a fragmented heap restarts one view |
 | Drop `_idempotency` before a tenant's restore | Never drop it | True | A restore keeps it, and both pages say so |
@@ -65,7 +65,7 @@ It is narrowed only where it was never meant to cover the case, as for a fault b
 | A failed node also stalls the tables that it was a witness for, and stalls of 5 to 7 s were admitted | No | A commit between zones takes one round trip. The long stalls are known issues |
 | One reachable node is not enough if the addresses are aliases or stale | No | A reused address cannot lead a client into another cluster. `--cluster-id` restores it |
 | A stale disk needed an operator just after a voter's removal, or beside another voter's reboot | The first | A reboot can hide a rollback, so the wait prevents a loss |
-| A damaged replica is not rebuilt from a peer that is far behind, if the third has lost its disk | No | Nothing. It is a known issue, and takes two faults |
+| A damaged replica is not rebuilt from a peer that is far behind, if the third has lost its disk | Unless that peer has missed a write in the damaged block | Nothing. The rest is a known issue, and takes two faults |
 | A slow follower lags without bound, and a transfer starts again if its receiver restarts | No | Writes never wait for a replica that the quorum does not need. The second gains only simplicity |
 | After `recover quorum`, collections are refused until accepted, and a recent one can be lost | No | No read silently lacks acknowledged writes. What only the lost disks had was never recoverable |
 | Metadata versions change in another cluster or under another name | No | A version from the old history cannot pass a compare-and-set |
@@ -77,7 +77,7 @@ It is narrowed only where it was never meant to cover the case, as for a fault b
 | Changes by key take up to 48 MiB of a session, and a Python hold ends with its last reference | No | Upserts are new, and plain writes still stream. A forgotten hold no longer stops compaction for ever |
 | `commit --concurrency` has no effect, and several lines can be in doubt | No | Lines commit in order without waiting for each other. `--stream` resumes exactly |
 | Services write more `system` tables, `monitor` sees the status, and a relay's credential reaches the probes | No | Replicas of views, and monitoring and probes without an operator's credential |
-| A session's peak of 840 MiB was measured only for 0.4.0 | No | Nothing. Each budget is documented, but their sum has not been measured again |
+| A session's peak of 840 MiB was measured only for 0.4.0 | No | Nothing. The peak has not been measured again, so the manual gives a size that covers the sum of the budgets |
 | Excess requests wait for a part of their timeout, instead of being refused at once | No | A burst is carried instead of failing. A refusal still has no effect, and a stalled partition takes at most half of a client's window |
 | Retractions over a quota have an allowance, and some deletes are refused | No | Retractions of absent rows cannot fill the disks. The refused deletes are a known issue |
 | Metrics have labels for tenants and collections | No | A noisy tenant shows. A scrape has at most 440 such series |
