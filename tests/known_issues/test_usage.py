@@ -78,7 +78,8 @@ def test_bill_writes_of_dropped_tables(cluster, is_control):
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(use_table, tables))
     expected_bytes = len(tables) * ROW_BYTES
-    wait_until("the written bytes", lambda: get_usage(cluster, "written_bytes") >= expected_bytes)
+    poll_until(lambda: get_usage(cluster, "written_bytes") >= expected_bytes, 15)
+    assert get_usage(cluster, "written_bytes") >= expected_bytes
 
 
 def test_report_unmeasured_size_as_unknown(cluster, is_control):

@@ -13,7 +13,7 @@ from unittest import mock
 import grpc
 import pytest
 from conftest import Cluster, start_cluster, wait_until
-from test_client import commit_row, read_keys, write_large_rows
+from test_client import LARGE_ROW_COUNT, commit_row, read_keys, write_large_rows
 
 import jovial
 from jovial import _connection, _transaction
@@ -232,7 +232,11 @@ def test_send_heartbeats_while_streamed_transaction_is_written(
     assert read_keys(client, table) == [b"first", b"second", b"slow"]
 
 
-def test_repeat_large_transaction_through_second_session(cluster: Cluster, table: str) -> None:
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_repeat_large_transaction_through_second_session(
+    cluster: Cluster, table: str, is_kept: bool
+) -> None:
+    """The client repeats a transaction whose rows it has kept, and the caller any other."""
     with jovial.Client(cluster.sessions) as writer, contextlib.ExitStack() as stack:
         # Open streams fill the first session's request budget, but leave room for a small call.
         channel = stack.enter_context(grpc.insecure_channel(cluster.sessions[0]))
@@ -244,9 +248,13 @@ def test_repeat_large_transaction_through_second_session(cluster: Cluster, table
         next(stream for stream in streams if not stream.done()).cancel()
         with jovial.Client(cluster.sessions[0]) as first:
             first.describe_collection(table)
+        if not is_kept:
+            stack.enter_context(mock.patch("jovial._transaction.MAX_KEPT_BYTES", 0))
+            with pytest.raises(jovial.OverloadedError), writer.transaction() as transaction:
+                write_large_rows(transaction, table)
         with writer.transaction() as transaction:
             write_large_rows(transaction, table)
-        assert {row.row_count for row in writer.read(table).rows} == {1}
+        assert [row.row_count for row in writer.read(table).rows] == [1] * LARGE_ROW_COUNT
 
 
 def test_resume_listens_after_session_is_terminated() -> None:
