@@ -179,6 +179,9 @@ Not found in 1,000 seeds each: `ignore-incarnation`, `keep-moving-after-drop`, `
 floor is not planted, because the client's own check for a drop hides it. A planted bug also changes the
 schedule, so read the message: two of these first seemed found, by the backup fault above.
 
+A later run, at `6c948bf`, found all 54 bugs of that commit: two by their tests, and 52 by the simulator, of which 45 within 100 seeds and the rest within 1,500.
+Six later bugs of follower reads and advances were each found within 50 seeds.
+
 ## What 100,000 seeds found after gateways
 
 The first 300,000 seeds of the wider workload had about 25 failures, of few kinds: a listen that resumed on a re-created
