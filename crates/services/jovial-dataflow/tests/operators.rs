@@ -455,8 +455,8 @@ fn pass_first_dataflow_that_waits_for_outputs_of_other_tenants() {
     assert_eq!(count_rows(outputs.recv_timeout(timeout).unwrap()), 3000);
 }
 
-#[test]
-fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
+/// Returns whether a third tenant's batch has passed a dataflow that cannot restart, while that waits.
+fn run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget() -> bool {
     let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
     let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
     for timestamp in 0..20 {
@@ -474,8 +474,23 @@ fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
     spawn_union(&budget, "quiet", 300, &sender);
     // A restart would come after 2 s.
     std::thread::sleep(Duration::from_secs(4));
+    let has_passed = outputs.try_recv().is_ok();
     drop(stalled_output);
     large.join().unwrap().unwrap();
+    has_passed
+}
+
+#[test]
+fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
+    run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget();
+}
+
+/// A known issue: only a restart lets other tenants pass the first dataflow.
+#[test]
+#[should_panic(expected = "a third tenant's batch waits")]
+fn pass_dataflow_whose_snapshot_exceeds_the_budget() {
+    let has_passed = run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget();
+    assert!(has_passed, "a third tenant's batch waits");
 }
 
 #[test]
