@@ -1,13 +1,10 @@
 //! An estimate of the present on the timeline.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use jovial_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-/// A sample that took longer to arrive may be too old to correct the estimate downward.
-const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// Extrapolates the store's latest sample with the monotonic clock.
 #[derive(Default)]
@@ -20,13 +17,12 @@ struct State {
 }
 
 impl TimelineClock {
-    /// Records that the timeline was at `present` at some instant since `sent_at`.
+    /// Records that the timeline was at `present` at some instant since `sent_at`. It can have advanced
+    /// by at most the round trip, so an estimate outside that interval moves to its nearer end.
     pub fn record_sample(&self, present: Timestamp, sent_at: Instant) {
         let mut state = self.0.lock();
-        let is_ahead = state.sample.is_none_or(|(base, at)| present > base + at.elapsed());
-        if is_ahead || sent_at.elapsed() <= MAX_SAMPLE_ROUND_TRIP {
-            state.sample = Some((present, Instant::now()));
-        }
+        let estimate = state.sample.map_or(present, |(base, at)| base + at.elapsed());
+        state.sample = Some((estimate.clamp(present, present + sent_at.elapsed()), Instant::now()));
     }
 
     /// Returns whether the estimate follows the store instead of the system clock.
@@ -48,6 +44,8 @@ impl TimelineClock {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
@@ -57,6 +55,19 @@ mod tests {
         let present = system_time - Duration::from_secs(3600);
         clock.record_sample(present, Instant::now());
         assert!((present..system_time).contains(&clock.estimate_present()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn follow_slow_timeline_through_long_round_trips() {
+        let (clock, round_trip) = (TimelineClock::default(), Duration::from_millis(200));
+        let mut present = Timestamp(900_000_000);
+        for _ in 0..100 {
+            let sent_at = Instant::now();
+            tokio::time::advance(round_trip).await;
+            present = present + round_trip * 9 / 10;
+            clock.record_sample(present, sent_at);
+            assert!((present..=present + round_trip).contains(&clock.estimate_present()));
+        }
     }
 
     #[test]
