@@ -26,7 +26,6 @@ def test_repeat_import_that_cancelled_negative_count(cluster, is_control):
     assert cluster.run_command("import", TABLE, path).require_success(unless="compacted").is_ok
 
 
-@pytest.mark.known_issue("Only its metadata marks the table of a stream")
 def test_keep_position_of_stream_whose_metadata_is_cleared(cluster, is_control):
     line = format_line([build_write(TABLE)])
     cluster.run_command("commit", "--stream", STREAM, stdin_text=line).require_success()

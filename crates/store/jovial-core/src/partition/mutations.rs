@@ -154,6 +154,7 @@ impl Partition {
             Mutation::SetMetadata { collection, expected_version, metadata, name_version } => {
                 self.get_live(*collection)?.check_name_version(*collection, *name_version)?;
                 self.check_metadata_version(*collection, *expected_version)?;
+                self.check_stream_metadata(*collection, metadata)?;
                 if rules >= Rules::Version2 {
                     self.record_replaced_metadata(*collection, stamp);
                 }

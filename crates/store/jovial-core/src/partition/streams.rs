@@ -96,6 +96,25 @@ impl Partition {
         Ok(())
     }
 
+    /// Refuses `metadata` for the table of a stream, unless it still marks the table as one.
+    pub(super) fn check_stream_metadata(
+        &self,
+        table: CollectionId,
+        metadata: &[u8],
+    ) -> Result<(), Refusal> {
+        let prefix = STREAM_METADATA_PREFIX.as_bytes();
+        if self.rules >= Rules::Version6
+            && self.get_live(table)?.metadata.starts_with(prefix)
+            && !metadata.starts_with(prefix)
+        {
+            let message = format!(
+                "collection {table} has the position of a stream, and its metadata belongs to that stream; drop it to start at position 0"
+            );
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
+        Ok(())
+    }
+
     /// Refuses `batch` if a table of `part` has had a forced recovery or a restore while its stream was
     /// open. The client checks each table once, and this covers the time after that.
     pub(super) fn check_batch_history(
