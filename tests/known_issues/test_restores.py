@@ -245,7 +245,6 @@ def test_refuse_restored_stream_on_recreated_table(cluster, is_control):
     assert not repeat.is_ok or len(count_rows(cluster, ORDERS)) == 3
 
 
-@pytest.mark.known_issue("the combined history version of several tables changes at a rename")
 def test_resume_listen_of_two_tables_after_rename(cluster, is_control):
     def read_progress(name, **fields):
         targets = [{"collection": it} for it in [name, *([] if is_control else ["acme/items"])]]

@@ -56,6 +56,11 @@ impl ResolvedName {
         self.version
     }
 
+    /// Returns whether another collection may have had the name before a rename.
+    pub fn is_reused(&self) -> bool {
+        self.since > Timestamp::MIN
+    }
+
     /// Returns whether a rename is known to have begun, or to have been lost, since the name was resolved.
     pub fn is_superseded(&self) -> bool {
         self.latest_version.load(Ordering::Relaxed) != self.version

@@ -77,12 +77,15 @@ impl Collection {
 
     /// Returns the one version that stands for those of `collections`: the exclusive or over the
     /// distinct collections that have one. For a single collection, that is its own. Among several, the
-    /// version of a renamed one is mixed with its name version, so that a swap changes the result.
+    /// version of a renamed one is mixed with its name version, so that a swap changes the result. A table
+    /// under a name that no other collection has had cannot be confused with one, and is not mixed.
     pub fn combine_history_versions<'a>(
         collections: impl IntoIterator<Item = &'a Self>,
     ) -> Option<u64> {
         let versions = collections.into_iter().filter_map(|it| {
-            Some((it.id(), (it.history_version()?, it.resolved_name().version())))
+            let name = it.resolved_name();
+            let is_mixed = it.kind() == CollectionKind::Source || name.is_reused();
+            Some((it.id(), (it.history_version()?, if is_mixed { name.version() } else { 0 })))
         });
         let versions = BTreeMap::from_iter(versions);
         let mix_name = |&(version, name_version): &(u64, u64)| match name_version {
