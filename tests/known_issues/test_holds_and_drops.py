@@ -27,15 +27,18 @@ def test_release_hold_of_silent_caller_whose_session_dies(cluster, is_control):
     assert not cluster.run_step("hold", "list", "acme/orders").lines
 
 
-@pytest.mark.known_issue("a drop with a tenant's credential ignores the views of its collections")
-def test_refuse_drop_of_view_input_with_credential_of_tenant(cluster, is_control):
+FOREIGN_VIEW_ISSUE = pytest.mark.known_issue("a tenant's credential sees no view of another tenant")
+
+
+@pytest.mark.parametrize("view", ["acme/v", pytest.param("other/v", marks=FOREIGN_VIEW_ISSUE)])
+def test_refuse_drop_of_view_input_with_credential_of_tenant(cluster, is_control, view):
     cluster.enable_tls("acme")
     cluster.start_store(node_count=1)
     cluster.run_step("collection", "create", "acme/orders")
-    cluster.run_step(
-        "view", "create", "acme/v", "--cluster=c1", "--op=count", "--input=acme/orders"
-    )
+    cluster.run_step("view", "create", view, "--cluster=c1", "--op=count", "--input=acme/orders")
     credential = cluster.tls_directory / ("operator" if is_control else "acme")
     response = cluster.run_command("collection", "drop", "acme/orders", "--tls-dir", credential)
     require_condition(response.error in (None, "conflict"), f"failed: {response}")
     assert response.error == "conflict"
+    options = ("--force", "--tls-dir", credential)
+    assert cluster.run_command("collection", "drop", "acme/orders", *options).is_ok

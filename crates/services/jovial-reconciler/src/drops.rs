@@ -43,8 +43,8 @@ pub enum DropMode {
 /// Drops `collections`, and returns the names of the other views that `mode` has dropped.
 ///
 /// `is_authorized` says whether the caller may see and drop a view, given its name. A credential that
-/// may not read the definitions, as a tenant's, ignores the views and cannot cascade. If a reader
-/// is defined during the call, either that fails, or this takes effect and fails with `indeterminate`.
+/// may not read the definitions, as a tenant's, cannot cascade, and needs `Force` beside a view of its
+/// tenant. If a reader is defined during the call, either that fails, or this takes effect and fails with `indeterminate`.
 pub async fn drop_collections(
     client: &Client,
     collections: &[Collection],
@@ -57,6 +57,9 @@ pub async fn drop_collections(
         _ => read_permitted_outlines(client, mode).await?,
     };
     let Some(outlines) = outlines else {
+        if mode == DropMode::Restrict {
+            check_no_other_views(client, collections, &ids).await?;
+        }
         return client.drop_collections(collections).await.map(|()| Vec::new());
     };
     let views = outlines.iter().flat_map(DefinitionRecord::iter_definitions);
@@ -86,6 +89,28 @@ pub async fn drop_collections(
         Err(error) => format!("cannot tell whether a new view reads one: {error}"),
     };
     Err(Error::new(ErrorKind::Indeterminate, format!("the collections are dropped, but {problem}")))
+}
+
+/// Fails with `conflict` if a tenant of `collections` has a view that is not among their `ids`.
+async fn check_no_other_views(
+    client: &Client,
+    collections: &[Collection],
+    ids: &BTreeSet<CollectionId>,
+) -> Result<()> {
+    let tenants = collections.iter().filter_map(|it| Some(it.name().split_once('/')?.0));
+    for tenant in BTreeSet::from_iter(tenants) {
+        let entries = client.list_catalog_entries(Some(tenant)).await?;
+        if let Some(view) = entries.iter().find(|it| it.cluster.is_some() && !ids.contains(&it.id))
+        {
+            let message = format!(
+                "the credential cannot tell whether view {} reads the collections: drop them through a \
+                 session, or force the drop",
+                view.name
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+    }
+    Ok(())
 }
 
 /// Opens a lease that the caller will close. The client's other calls take no hold under it.
