@@ -798,3 +798,35 @@ async fn fence_campaign_after_change_of_name_that_heartbeat_has_not_noticed() {
     stalled_runtime.shutdown_background();
     assert_eq!(result.unwrap_err().kind, ErrorKind::Fenced);
 }
+
+#[tokio::test]
+async fn end_lease_of_former_name_only_once_its_writes_are_settled() {
+    let cluster = start_cluster();
+    let issue =
+        |name| cluster.issue_credential(name, &"session".parse().unwrap()).unwrap().unwrap();
+    let (directory, renamed_directory) = (issue("first"), issue("second"));
+    let mut config = jovial_client::ClientConfig::new(cluster.addresses());
+    (config.security, config.timeout) = (Security::from_directory(&directory).unwrap(), TIMEOUT);
+    let security = config.security.clone();
+    let client = jovial_client::Client::connect(config).await.unwrap();
+    let mut options = jovial_client::LeaseOptions::new(OwnerKind::Session, "test");
+    options.duration = Duration::from_secs(4);
+    let lease = client.open_lease(options).await.unwrap();
+    let table = client.resolve_collection("acme/orders").await.unwrap();
+    let commit_row = async || {
+        let mut transaction = lease.begin_transaction();
+        transaction.write(&table, b"key", b"", 1);
+        transaction.commit().await
+    };
+    commit_row().await.unwrap();
+    // On this runtime's one thread, no response is read before the commit is cancelled.
+    assert!(futures::poll!(Box::pin(commit_row())).is_pending());
+
+    for entry in std::fs::read_dir(renamed_directory).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+    common::wait_until("the new name", || &*security.get_principal().name == "second");
+    assert_eq!(lease.state(), jovial_client::LeaseState::Fenced);
+    assert!(!lease.has_ended());
+    tokio::time::timeout(TIMEOUT, lease.wait_until_ended()).await.unwrap();
+}

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::{LeaseRecord, LeaseState};
+use super::{EndCause, LeaseRecord, LeaseState};
 use crate::Client;
 use crate::backoff::{Backoff, add_jitter};
 use crate::client::Counters;
@@ -179,7 +179,7 @@ impl Heartbeat {
     /// then refuses every use of it.
     pub fn check_principal(&self) {
         if self.principal_change.is_cancelled() {
-            self.end_all(LeaseState::Fenced);
+            self.end_all(EndCause::PrincipalChange);
         }
     }
 
@@ -250,7 +250,7 @@ impl Heartbeat {
         self.leaderships.lock().insert(campaign, child.clone());
         let mut children = self.children.lock();
         match self.record.get_status().end {
-            Some(state) => drop(child.end(state)),
+            Some(cause) => drop(child.end(cause)),
             None => children.push(child.clone()),
         }
         self.request_renewal();
@@ -258,13 +258,13 @@ impl Heartbeat {
     }
 
     /// Ends the lease and its children. Returns whether the lease had not ended before.
-    pub fn end_all(&self, state: LeaseState) -> bool {
+    pub fn end_all(&self, cause: EndCause) -> bool {
         let mut children = self.children.lock();
         for child in children.iter() {
-            child.end(state);
+            child.end(cause);
         }
         self.remove_ended(&mut children);
-        self.record.end(state)
+        self.record.end(cause)
     }
 
     /// `children` is the locked `self.children`.
@@ -320,7 +320,7 @@ impl Heartbeat {
             let interval = backoff.as_ref().map_or(MIN_RENEWAL_INTERVAL, Backoff::get_delay);
             tokio::time::sleep_until(sent_at + interval).await;
         }
-        self.end_all(LeaseState::Fenced);
+        self.end_all(EndCause::Fence);
     }
 
     fn draw_interval(&self) -> Duration {
@@ -370,7 +370,7 @@ impl Heartbeat {
                 grant.leaderships.iter().map(|leadership| leadership.lease_token);
             match lease_tokens.find(|lease_token| lease_token.lease == child.id) {
                 Some(lease_token) => adopt(&child, lease_token),
-                None => drop(child.end(LeaseState::Fenced)),
+                None => drop(child.end(EndCause::Fence)),
             }
         }
         // The authority has fenced a closed child that the grant omits.

@@ -3,6 +3,7 @@
 //! A close fences nothing, since a lease token is valid until its expiry. It only keeps this client
 //! from sending further writes. So a closed lease has ended once each write under it is *settled*: it
 //! has its outcome, or the timeline has published the expiry of every lease token that it carried.
+//! The same holds after a change of the process's credential.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use jovial_proto::Request;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::{Result, Timestamp};
 
-use super::{Lease, LeaseRecord, LeaseState};
+use super::{EndCause, Lease, LeaseRecord};
 use crate::Client;
 use crate::backoff::Backoff;
 
@@ -82,7 +83,7 @@ impl LeaseRecord {
             0 => writes.abandoned_expiry,
             _ => status.lease_token.expiry,
         };
-        (status.end != Some(LeaseState::Fenced) && writes.published < expiry).then_some(expiry)
+        (status.end != Some(EndCause::Fence) && writes.published < expiry).then_some(expiry)
     }
 
     pub(super) fn record_publication(&self, published: Timestamp) {
@@ -113,13 +114,14 @@ impl LeaseRecord {
 }
 
 impl Lease {
-    /// Returns whether the lease is fenced, or is closed and no write under it or its children can
+    /// Returns whether the lease is fenced or closed, and no write under it or its children can
     /// take effect any more. After a write with an unknown outcome, only [`Self::close`] and
     /// [`Self::wait_until_ended`] find that out.
     pub fn has_ended(&self) -> bool {
         match self.record().get_status().end {
-            Some(LeaseState::Closed) => self.list_unsettled_records().is_empty(),
-            end => end.is_some(),
+            None => false,
+            Some(EndCause::Fence) => true,
+            Some(_) => self.list_unsettled_records().is_empty(),
         }
     }
 
