@@ -14,7 +14,7 @@ wait in a proxy, a socket or a paused session for any time. Only commits and app
 | `AdvanceSavepoint` | A dry run fixes the timestamp and the catalog's idempotency token. A new time to live is sent once | The catalog |
 | `CloseWriter`, `CloseLease`, `ReleaseHold`, `ReleaseReservation`, `GetOutcome` | They name a handle or a key that is never used again | |
 | `OpenLease`, `Campaign`, `AcquireHold`, a reserving `Read`, renewals | Nothing. A copy takes or extends a handle that then expires, which only delays | |
-| Creations, drops, renames, swaps, `OpenWriter` | They are not repeated, and raise `IndeterminateError`. Their callers repeat them, so a change by name is [refused after a pause beyond its timeout](bugs/late-drop-erases-new-tenant.md) | The session |
+| Creations, drops, renames, swaps, `OpenWriter` | They are not repeated, and raise `IndeterminateError`. Their callers repeat them, so a change by name is [refused after a pause beyond its timeout](bugs/late-drop-erases-new-tenant.md), and all but `OpenWriter` [take `issued_at`](bugs/late-call-without-timeout.md) | The session |
 
 ## Options
 

@@ -12,4 +12,5 @@
   - An erasure's time was its leader's system time, so a slow clock let a late drop or a restore hit the later tenant. It is now at least the erasure's start on the timeline.
     That start alone missed a drop that is repeated during a long erasure, as a second reader saw. This and the first have no test.
   - **Cost:** a new call within 2 s of a stall loses the stall's duration from its timeout.
-- **Open:** a call without `grpc-timeout` gets its whole timeout after a pause. An erasure's end needs a time from the timeline, in a new command.
+- **Other calls** are in [late-call-without-timeout.md](late-call-without-timeout.md).
+- **Open:** An erasure's end needs a time from the timeline, in a new command.

@@ -9,6 +9,5 @@
   Always waiting for the expiry would be simpler, and would make every close take up to 10 s.
 - **Cost:** Two more locks for each write. A close takes up to the lease's duration after a write that timed out or was cancelled, and in Python
   up to 15 s, or 30 s for a leadership, if its session does not confirm it. Processes that exit use `request_close`, which does not wait.
-- **Not covered:** Another or a restarted session answers `fenced` for a handle that it does not know. Python counts a lease's expiry from the
-  last answered renewal, although a session whose responses alone are lost renews it for longer.
-- **Tests:** `test_refuse_delayed_commit_after_reported_fence`, whose case with another session is expected to fail, `end_closed_lease_only_once_its_writes_are_settled`, `test_refuse_late_append_after_close_whose_first_request_is_lost`
+- **The same mistake:** in [other sessions](other-session-reports-live-lease-as-fenced.md) and in [clients that give up](client-presumes-end-of-lease.md).
+- **Tests:** `test_refuse_delayed_commit_after_reported_fence`, `end_closed_lease_only_once_its_writes_are_settled`, `test_refuse_late_append_after_close_whose_first_request_is_lost`

@@ -59,12 +59,7 @@ def replace_machines(cluster, indexes):
         cluster.start_node(index)
 
 
-SESSION_ISSUE = pytest.mark.known_issue(
-    "another session reports a lease that it does not know as ended", strict=False
-)
-
-
-@pytest.mark.parametrize("has_other_session", [False, pytest.param(True, marks=SESSION_ISSUE)])
+@pytest.mark.parametrize("has_other_session", [False, True])
 def test_refuse_delayed_commit_after_reported_fence(cluster, is_control, has_other_session):
     cluster.start_store()
     cluster.run_step("collection", "create", TABLE)
@@ -130,22 +125,15 @@ def test_raise_at_least_hold_to_creation_of_view(cluster, client):
         assert sinces[TABLE] == timestamp < sinces[view]
 
 
-@pytest.mark.known_issue("a gRPC or HTTP call that has no version moves the hold of any history")
-def test_refuse_plain_offset_of_dropped_source_over_http(cluster, client, is_control):
-    hold_replacement(client)
-    options = {"requires_history_versions": True} if is_control else {}
-    response = cluster.call_session("advance-savepoint", name=SOURCE, timestamp=7, **options)
-    assert response.error == "compacted"
-
-
-def test_accept_offsets_of_client_that_sends_no_version(cluster, client):
-    """Python 0.6.0 sends these requests for a `Position`."""
-    version, lease = hold_replacement(client), cluster.open_lease()
-    versions = {SOURCE: version}
+def test_refuse_plain_offset_of_dropped_source_over_http(cluster, client):
+    versions, lease = {SOURCE: hold_replacement(client)}, cluster.open_lease()
     cluster.call_step("add-holds", lease=lease, sinces={SOURCE: 3}, history_versions=versions)
-    assert cluster.call_session("downgrade-holds", lease=lease, sinces={SOURCE: 6}).is_ok
-    assert cluster.call_session("advance-savepoint", name=SOURCE, timestamp=6).is_ok
-    assert client.get_savepoint(SOURCE).since == 6
+    for call_name, request in {
+        "downgrade-holds": {"lease": lease, "sinces": {SOURCE: 7}},
+        "advance-savepoint": {"name": SOURCE, "timestamp": 7},
+    }.items():
+        assert cluster.call_session(call_name, **request).error == "compacted"
+        assert cluster.call_session(call_name, **request, history_versions=versions).is_ok
 
 
 def test_restore_above_timestamps_of_forced_recovery(cluster, is_control):

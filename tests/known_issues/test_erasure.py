@@ -17,9 +17,10 @@ from cluster import (
     require_condition,
     wait_until,
 )
+from links import Link
 
 KEY = "customer-7f3a9c51e2d84b60@example.com"
-ERASURE_TIMEOUT_SECS = 180
+ERASURE_TIMEOUT_SECS = 30
 
 
 def start_overflowing_view(cluster, is_control):
@@ -190,9 +191,6 @@ def test_end_slow_read_of_dropped_tenant(cluster):
         assert poll_until(lambda: is_erased(cluster, "acme"), ERASURE_TIMEOUT_SECS, 1)
 
 
-@pytest.mark.known_issue(
-    "a listen keeps its hold on a dropped tenant until it has sent the drop", strict=False
-)
 def test_end_slow_listen_of_dropped_tenant(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -245,6 +243,64 @@ def test_drop_no_later_owner_of_name_after_pause_of_session(cluster, call_name):
     assert KEY in cluster.run_command("read", "acme/orders").text
 
 
+def test_truncate_no_later_table_after_pause_between_headers_and_body(cluster):
+    timeout_secs = 3
+    cluster.start_store(node_count=1)
+    cluster.start_session(timeout_secs=timeout_secs)
+    cluster.run_step("collection", "create", "acme/orders")
+    session, body = cluster.processes[f"session{SESSION_INDEX}"], json.dumps(TRUNCATION).encode()
+    with contextlib.closing(cluster.connect_session()) as connection:
+        connection.putrequest("POST", "/v1/commit")
+        connection.putheader("Content-Length", str(len(body)))
+        connection.putheader("Expect", "100-continue")
+        connection.endheaders()
+        require_condition(b" 100 " in connection.sock.recv(1000), "the headers were refused")
+        session.send_signal(signal.SIGSTOP)
+        # The session's timeout passes.
+        time.sleep(timeout_secs + 0.5)
+        connection.send(body)
+        reuse_dropped_name(cluster, "commit")
+        session.send_signal(signal.SIGCONT)
+        connection.getresponse().read()
+    assert KEY in cluster.run_command("read", "acme/orders").text
+
+
+def test_refuse_late_keyed_commit_in_later_tenant(cluster):
+    def build_request(key):
+        timestamp = cluster.call_step("commit")["timestamp"]
+        return {**TRUNCATION, "idempotency_key": key, "key_created_at": timestamp}
+
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    request = build_request("acme/first")
+    cluster.call_step("commit", **request)
+    reuse_dropped_name(cluster, "drop-tenant")
+    assert cluster.call_session("commit", **request).error == "compacted"
+    assert KEY in cluster.run_command("read", "acme/orders").text
+    assert cluster.call_session("commit", **build_request("acme/second")).is_ok
+
+
+def test_create_no_view_of_later_table_after_its_deadline(cluster):
+    cluster.start_store(node_count=1)
+    link = Link(cluster)
+    cluster.start_session(link.add_proxy(0))
+    cluster.run_step("collection", "create", "acme/orders")
+    session = cluster.processes[f"session{SESSION_INDEX}"]
+    view = {"name": "partner/report", "cluster": "c1", "op": "union", "inputs": ["acme/orders"]}
+    link.is_open.clear()
+    # Whatever the call has started still waits for the store at its deadline.
+    with contextlib.closing(cluster.connect_session()) as connection:
+        connection.request("POST", "/v1/create-view", json.dumps(view), {"grpc-timeout": "500m"})
+        connection.getresponse().read()
+    reuse_dropped_name(cluster, "drop-collections")
+    link.is_open.set()
+    # The session completes its changes before it exits.
+    cluster.stop_process(f"session{SESSION_INDEX}", signal.SIGTERM)
+    require_condition(session.poll() is not None, "the session still runs")
+    assert "partner/report" not in cluster.run_step("collection", "list").text
+
+
 @pytest.mark.parametrize("call_name", LATE_DROPS)
 def test_drop_no_later_owner_of_name_with_issue_time(cluster, call_name):
     cluster.start_store(node_count=1)
@@ -254,7 +310,6 @@ def test_drop_no_later_owner_of_name_with_issue_time(cluster, call_name):
     issued_at = cluster.call_step("commit")["timestamp"]
     reuse_dropped_name(cluster, call_name)
     later = cluster.call_step("commit")["timestamp"]
-    wait_until("1 s to pass", lambda: cluster.call_step("commit")["timestamp"] > later + 10**6)
     assert cluster.call_session(call_name, **request, issued_at=issued_at).error == "conflict"
     assert KEY in cluster.run_command("read", "acme/orders").text
     assert cluster.call_session(call_name, **request, issued_at=later).is_ok

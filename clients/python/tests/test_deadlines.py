@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any
+from unittest import mock
 
 from conftest import WAIT_TIMEOUT_SECS, Cluster, start_cluster, wait_until
 
@@ -68,3 +69,24 @@ def test_report_sent_commit_as_indeterminate() -> None:
             return False
 
         wait_until(is_commit_sent)
+
+
+def test_repeat_large_transaction_that_is_unavailable(client: jovial.Client, table: str) -> None:
+    """Its first call is refused, as just after a long pause of the session."""
+    stream_type = jovial._transaction._CommitStream
+    wait_for_response, refusals = stream_type.wait_for_response, ["the session was stalled"]
+
+    def refuse_once(stream: Any) -> Any:
+        if refusals:
+            raise jovial.UnavailableError(refusals.pop())
+        return wait_for_response(stream)
+
+    send_part = stream_type.send_part
+    with (
+        mock.patch.object(stream_type, "send_part", lambda *it: not refusals and send_part(*it)),
+        mock.patch.object(stream_type, "wait_for_response", refuse_once),
+        client.transaction() as transaction,
+    ):
+        for index in range(30):
+            transaction.write(table, str(index), "v" * 50_000)
+    assert [row.row_count for row in client.read(table).rows] == [1] * 30

@@ -206,10 +206,7 @@ def test_complete_unanswered_advance_before_append(
         assert advance.result() == {}
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a session cannot order requests that it lacks"
-)
-def test_keep_late_advance_from_passing_lost_append(
+def test_report_late_advance_that_passes_lost_append(
     network: Network, client: jovial.Client, source: str
 ) -> None:
     """Calls as a gRPC client would that does not repeat the unanswered advance first."""
@@ -227,9 +224,19 @@ def test_keep_late_advance_from_passing_lost_append(
         with pytest.raises(jovial.IndeterminateError):
             writer.append([("key", "", 0, 1)], 1, expected_upper=0)
         deliver_copy(network.copies[0])
-        with contextlib.suppress(jovial.ConflictError):
+        with pytest.raises(jovial.CompactedError, match="current_upper=5"):
             writer.append([("key", "", 0, 1)], 1, expected_upper=0)
-    assert client.read(source, freshness="available").rows != []
+        # An append that has applied stays a conflict, also after an advance.
+        writer.append([("later", "", 5, 1)], 6, expected_upper=5)
+        assert lease.advance_sources([writer], 9) == {}
+        repeat = control.AppendRequest(
+            lease=advance.lease, source_id=writer_id.source_id, generation=writer.generation
+        )
+        for repeat.expected_upper, error in [(5, jovial.ConflictError), (6, jovial.CompactedError)]:
+            repeat.new_upper = repeat.expected_upper + 1
+            with pytest.raises(error):
+                lease._route.session.call(repeat, control.AppendResponse, None)
+    assert [row.key for row in client.read(source, freshness="available").rows] == [b"later"]
 
 
 def test_keep_savepoint_despite_late_copies(
@@ -395,23 +402,81 @@ def test_report_lease_of_closed_client_as_ended_only_at_its_expiry(client: jovia
     assert time.monotonic() - started_at >= 4
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a rename has no issue time")
 def test_keep_name_of_later_table_despite_late_rename(client: jovial.Client, table: str) -> None:
     """A proxy delivers the first attempt after the caller has used the name again."""
+    deliver = delay_request(
+        api.RenameCollectionRequest, lambda: client.rename_collection(table, f"{table}-old")
+    )
+    client.rename_collection(table, f"{table}-archive")
+    client.create_collections(table)
+    deliver()
+    assert table in [it.name for it in client.list_collections(table.partition("/")[0])]
+
+
+def delay_request(request_type: type, change: Callable[[], object]) -> Callable[[], None]:
+    """Fails `change`, and returns the function that delivers its request as a proxy would."""
     call, copies = _connection.Session.call, []
 
-    def delay_rename(session: Any, request: Any, *arguments: Any, **options: Any) -> Any:
-        if not isinstance(request, api.RenameCollectionRequest):
+    def keep_request(session: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        if type(request).__name__ != request_type.__name__:
             return call(session, request, *arguments, **options)
         copies.append(lambda: call(session, request, *arguments, **options))
         raise jovial.IndeterminateError("the request was delayed")
 
     with (
-        mock.patch.object(_connection.Session, "call", delay_rename),
+        mock.patch.object(_connection.Session, "call", keep_request),
         pytest.raises(jovial.IndeterminateError),
     ):
-        client.rename_collection(table, f"{table}-old")
-    client.rename_collection(table, f"{table}-archive")
-    client.create_collections(table)
-    deliver_copy(copies[0])
-    assert table in [it.name for it in client.list_collections(table.partition("/")[0])]
+        change()
+    return lambda: deliver_copy(copies[0])
+
+
+def test_keep_repeated_swap_despite_late_swap(client: jovial.Client, table: str) -> None:
+    client.create_collections(other := f"{table}-other")
+    expected_version = client.describe_collection(other).history_version
+    deliver = delay_request(
+        api.SwapCollectionsRequest, lambda: client.swap_collections(table, other)
+    )
+    client.swap_collections(table, other)
+    deliver()
+    assert client.describe_collection(table).history_version == expected_version
+
+
+def test_refuse_creations_and_drop_of_savepoint_after_their_deadline(
+    client: jovial.Client, cluster: Cluster, table: str
+) -> None:
+    tenant, name, timeout_secs = table.partition("/")[0], f"{table}-late", 3
+    savepoint = client.create_savepoint(f"{table}-savepoint", table, ttl_ms=TTL_MS).name
+    with jovial.Client(cluster.sessions, timeout=timeout_secs) as caller:
+        changes: dict[type, Callable[[], object]] = {
+            api.CreateCollectionsRequest: lambda: caller.create_collections(name),
+            api.CreateSavepointRequest: lambda: caller.create_savepoint(name, table, ttl_ms=TTL_MS),
+            api.CreateViewRequest: lambda: caller.create_view(
+                name, cluster="c1", op="count", inputs=[table]
+            ),
+            api.DropSavepointRequest: lambda: caller.drop_savepoint(savepoint),
+        }
+        deliveries = [delay_request(*it) for it in changes.items()]
+        deadline = client.read(table).timestamp + timeout_secs * 10**6
+        wait_until(lambda: client.read(table).timestamp > deadline)
+        for deliver in deliveries:
+            deliver()
+    assert [it.name for it in client.list_collections(tenant)] == [table]
+    assert [it.name for it in client.list_savepoints(tenant)] == [savepoint]
+
+
+def test_refuse_late_append_after_end_of_lease_whose_responses_are_lost(
+    network: Network, client: jovial.Client, source: str
+) -> None:
+    lease = client.open_lease("writer", duration_ms=3000)
+    writer = lease.open_writer(source)
+    faults: dict[type, str] = {control.AppendRequest: "request"}
+    faults[control.RenewLeaseRequest] = "response"
+    # The first request to close the lease is lost too.
+    lost_closes: dict[type, str] = {control.CloseLeaseRequest: "request"}
+    network.choose_fault = lambda it: faults.get(type(it)) or lost_closes.pop(type(it), None)
+    with pytest.raises(jovial.IndeterminateError):
+        writer.append([("key", "", 0, 1)], 1)
+    assert lease.wait_until_ended(60)
+    network.deliver_copies(random.Random(0), len(network.copies))
+    assert client.describe_collection(source).upper == 0

@@ -219,6 +219,13 @@ impl Client {
         Ok(descriptions)
     }
 
+    /// Returns whether the authority has ended `lease`, or has never granted it. Needs the right to list leases.
+    #[doc(hidden)]
+    pub async fn has_lease_ended(&self, lease: LeaseId) -> Result<bool> {
+        let descriptions = self.list_leases(&[lease]).await?;
+        Ok(descriptions.iter().all(|it| it.state == jovial_proto::control::LeaseState::Ended))
+    }
+
     /// Ends `lease` at its current expiry, and then releases its holds.
     pub async fn revoke_lease(&self, lease: LeaseId) -> Result<()> {
         let request = ControlRequest::Authority(AuthorityRequest::RevokeLease { lease });

@@ -74,8 +74,6 @@ const OMITTED_DEFAULT_FIELDS: &[&str] = &[
     "jovial.v1.CommitRequest.key_created_at",
     "jovial.v1.Savepoint.advance_id",
     "jovial.v1.AdvanceSavepointRequest.advance_id",
-    "jovial.v1.AdvanceSavepointRequest.requires_history_versions",
-    "jovial.v1.DowngradeHoldsRequest.requires_history_versions",
 ];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.

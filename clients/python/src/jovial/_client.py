@@ -359,7 +359,7 @@ class Client:
             freshness=f"FRESHNESS_{freshness.upper()}",
             history_versions=get_history_versions(timestamp),
         )
-        return decode_savepoint(self._connection.mutate(request, api.Savepoint))
+        return decode_savepoint(self._connection.mutate_within_timeout(request, api.Savepoint))
 
     def advance_savepoint(
         self,
@@ -379,7 +379,6 @@ class Client:
             freshness=f"FRESHNESS_{freshness.upper()}",
             ttl_ms=ttl_ms,
             history_versions=get_history_versions(timestamp),
-            requires_history_versions=True,
         )
         return advance_savepoint(self._connection, request)
 
@@ -389,7 +388,9 @@ class Client:
         return decode_savepoint(response)
 
     def drop_savepoint(self, name: str) -> None:
-        self._connection.mutate(api.DropSavepointRequest(name=name), api.DropSavepointResponse)
+        self._connection.mutate_within_timeout(
+            api.DropSavepointRequest(name=name), api.DropSavepointResponse
+        )
 
     def list_savepoints(self, tenant: str = "") -> list[Savepoint]:
         """Lists the savepoints of `tenant`, or all that the credential may see."""
@@ -436,7 +437,7 @@ class Client:
         request = api.CreateCollectionsRequest(
             names=names, kind=f"COLLECTION_KIND_{kind.upper()}", retention_ms=retention_ms
         )
-        self._connection.mutate(request, api.CreateCollectionsResponse)
+        self._connection.mutate_within_timeout(request, api.CreateCollectionsResponse)
 
     def drop_collections(
         self, *names: str, cascade: bool = False, force: bool = False
@@ -455,6 +456,7 @@ class Client:
         Its data, holds, savepoints and dependent views stay with it.
         """
         request = api.RenameCollectionRequest(name=name, new_name=new_name)
+        request.issued_at = self._fetch_timestamp()
         self._connection.mutate(request, api.RenameCollectionResponse)
 
     def swap_collections(self, first: str, second: str) -> None:
@@ -463,6 +465,7 @@ class Client:
         After `IndeterminateError`, compare their history versions: a second swap undoes the first.
         """
         request = api.SwapCollectionsRequest(first=first, second=second)
+        request.issued_at = self._fetch_timestamp()
         self._connection.mutate(request, api.SwapCollectionsResponse)
 
     def list_collections(self, tenant: str = "") -> list[Collection]:
@@ -511,7 +514,7 @@ class Client:
         Pass `op`, or else the `plan` of a custom workload, which only its workers check.
         """
         request = api.CreateViewRequest(name=name, cluster=cluster, op=op, plan=plan, inputs=inputs)
-        self._connection.mutate(request, api.CreateViewResponse)
+        self._connection.mutate_within_timeout(request, api.CreateViewResponse)
 
     def replace_view(
         self,

@@ -35,6 +35,12 @@ from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T")
 Response = TypeVar("Response", bound=Message)
+ExpiringRequest = (
+    api.CreateCollectionsRequest
+    | api.CreateSavepointRequest
+    | api.CreateViewRequest
+    | api.DropSavepointRequest
+)
 
 TRANSIENT_ERRORS = (IndeterminateError, OverloadedError, UnavailableError)
 MIN_RETRY_DELAY_SECS = 0.005
@@ -446,6 +452,23 @@ class Route(abc.ABC):
             (OverloadedError, UnavailableError),
         )
 
+    def mutate_within_timeout(
+        self, request: ExpiringRequest, response_type: type[Response]
+    ) -> Response:
+        """Like `mutate`, and an attempt that arrives after its timeout has no effect."""
+
+        def send_change(session: Session, timeout: float) -> Response:
+            deadline = time.monotonic() + timeout
+            try:
+                commit = session.call(api.CommitRequest(), api.CommitResponse, timeout)
+            except JovialError as error:
+                raise assume_no_effect(error) from None
+            request.issued_at = commit.timestamp
+            timeout = deadline - time.monotonic()
+            return session.call(request, response_type, timeout, is_repeatable=False)
+
+        return self.retry(send_change, (OverloadedError, UnavailableError))
+
     def repeat_change(self, request: Message, response_type: type[Response]) -> Response:
         """Makes a call whose late copies have no effect, and whose failure may have had one."""
         return self.retry_change(
@@ -520,6 +543,10 @@ class Connection(Route):
 
     def select_session(self) -> Session:
         return self._sessions[self._index]
+
+    def list_sessions(self) -> list[Session]:
+        """Lists all sessions, from the one that the next call would use."""
+        return self._sessions[(index := self._index) :] + self._sessions[:index]
 
     def _record_success(self) -> None:
         self._probe_delay = self._min_probe_delay

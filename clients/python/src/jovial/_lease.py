@@ -16,7 +16,7 @@ from jovial._connection import (
     Session,
     assume_no_effect,
 )
-from jovial._errors import FencedError, JovialError, UnavailableError
+from jovial._errors import FencedError, IndeterminateError, JovialError, UnavailableError
 from jovial._monitor import start_thread
 from jovial._stream import OrderedStream
 from jovial._transaction import Transaction
@@ -39,6 +39,9 @@ HoldChange = (
 
 INACTIVE_TIMEOUT_SECS = 10
 """A lease is given up if its session cannot renew it for this long, since another session may."""
+MIN_CLOSE_TIMEOUT_SECS = 2
+"""The timeout of the first request to close a lease. It doubles with each repeat."""
+MAX_CLOSE_TIMEOUT_SECS = 4
 
 
 class LeaseRoute(Route):
@@ -61,7 +64,8 @@ class LeaseRoute(Route):
         self._parent = parent
         self._children: list[weakref.ref[LeaseRoute]] = []
         self._interval_secs = grant.renew_interval_ms / 1000
-        self._answered_at = self._active_at = time.monotonic()
+        self._answered_at = self._active_at = self._renewed_at = time.monotonic()
+        """`_renewed_at` also counts a renewal whose response alone may have been lost."""
         if parent is not None:
             parent._add_child(self)
         start_thread(_renew_until_ended, weakref.ref(self), self.has_ended, self._interval_secs)
@@ -84,10 +88,10 @@ class LeaseRoute(Route):
 
     def _get_remaining_secs(self) -> float:
         """Returns the time until the lease has ended if its session is silent, or never told."""
-        answered_at = max(route._answered_at for route in self._list_family())
+        renewed_at = max(route._renewed_at for route in self._list_family())
         # A session closes an unrenewed child after two durations, and it expires after a third.
         timeout_secs = self.grant.timeout_ms / 1000 * (1 if self._parent is None else 2)
-        return max(answered_at + timeout_secs - time.monotonic(), 0)
+        return max(renewed_at + timeout_secs - time.monotonic(), 0)
 
     def check_lease(self) -> None:
         if self._is_closing:
@@ -123,24 +127,30 @@ class LeaseRoute(Route):
 
         return self.retry_change(send_change)
 
-    def close(self) -> None:
-        """Returns once the session has confirmed the end of the lease, or it has expired."""
+    def close(self, timeout: float = MIN_CLOSE_TIMEOUT_SECS) -> None:
+        """Returns once a session has confirmed the end of the lease, or it has expired."""
         self._is_closing = True
         for route in self._list_family():
             route._is_closing = True
-        while not self.has_ended.is_set() and (remaining_secs := self._get_remaining_secs()):
-            if self._request_close(remaining_secs):
+        while not self.has_ended.is_set() and self._get_remaining_secs():
+            # The other sessions ask the store whether the lease has ended.
+            others = [it for it in self.connection.list_sessions() if it is not self.session]
+            if any(self._request_close(it, timeout) for it in [self.session, *others]):
                 break
+            timeout = min(2 * timeout, MAX_CLOSE_TIMEOUT_SECS)
             self.has_ended.wait(min(MAX_RETRY_DELAY_SECS, self._get_remaining_secs()))
         self._mark_ended()
 
-    def _request_close(self, timeout: float) -> bool:
+    def _request_close(self, session: Session, timeout: float) -> bool:
         """Returns whether a repeat is of no use."""
         request = control.CloseLeaseRequest(lease=self.lease_handle)
+        if not (timeout := min(timeout, self._get_remaining_secs())):
+            return True
         try:
-            self.session.call(request, control.CloseLeaseResponse, timeout, is_repeatable=False)
+            session.call(request, control.CloseLeaseResponse, timeout, is_repeatable=False)
         except JovialError as error:
-            return not isinstance(error, TRANSIENT_ERRORS) and not self.connection.is_closed
+            is_final = not isinstance(error, TRANSIENT_ERRORS) and not self.connection.is_closed
+            return is_final and session is self.session
         return True
 
     def renew_lease(self) -> None:
@@ -151,29 +161,33 @@ class LeaseRoute(Route):
             return
         request = control.RenewLeaseRequest(lease=self.lease_handle)
         timeout_secs = self.grant.timeout_ms / 1000
+        sent_at, earlier_renewal = time.monotonic(), self._renewed_at
+        remaining_secs = max(self._answered_at + timeout_secs - sent_at, self._interval_secs)
+        self._renewed_at = sent_at
         try:
             response = self.session.call(
-                request, control.RenewLeaseResponse, timeout_secs / 2, is_repeatable=False
+                request,
+                control.RenewLeaseResponse,
+                min(timeout_secs / 2, remaining_secs),
+                is_repeatable=False,
             )
-            self._answered_at = time.monotonic()
+            self._answered_at = self._renewed_at = time.monotonic()
             if response.is_active:
                 self._active_at = self._answered_at
-        except TRANSIENT_ERRORS:
-            pass
+        except TRANSIENT_ERRORS as error:
+            if not isinstance(error, IndeterminateError):
+                self._renewed_at = earlier_renewal
         except JovialError:
             # A closed client tells the session nothing, so the lease lasts until it expires.
             if self.connection.is_closed:
                 self.close()
             self._mark_ended()
             return
-        now = time.monotonic()
         is_cut_off = self._answered_at - self._active_at > INACTIVE_TIMEOUT_SECS
-        if is_cut_off or now - self._answered_at > timeout_secs:
-            # The lease token has run out, and the close keeps the session from using another.
+        if is_cut_off or time.monotonic() - self._answered_at >= timeout_secs:
             self.connection.leave_session(self.session)
-            self._is_closing = True
-            self._request_close(min(MAX_RETRY_DELAY_SECS, self._interval_secs))
-            self._mark_ended()
+            # The holds must be taken again soon, so a silent session gets little time.
+            self.close(min(MAX_RETRY_DELAY_SECS, self._interval_secs))
 
 
 def _renew_until_ended(
@@ -214,7 +228,7 @@ class Lease:
     def close(self) -> None:
         """Ends the lease and its children, and waits until no write under them can take effect.
 
-        Never raises. If the session does not answer, it waits until the lease has expired.
+        Never raises. If no session confirms that, it waits until the lease has expired.
         """
         self._route.close()
 
@@ -304,7 +318,6 @@ class Lease:
             lease=self._route.lease_handle,
             sinces=sinces,
             history_versions=_collect_history_versions(sinces),
-            requires_history_versions=True,
         )
         self._route.change_holds(request, control.DowngradeHoldsResponse)
 

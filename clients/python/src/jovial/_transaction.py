@@ -14,6 +14,7 @@ from jovial._errors import (
     InvalidError,
     JovialError,
     OverloadedError,
+    UnavailableError,
 )
 from jovial._writes import Writes
 from jovial.v1 import session_pb2 as api
@@ -22,7 +23,7 @@ STREAM_POLL_INTERVAL_SECS = 0.1
 HEARTBEAT_INTERVAL_SECS = 10.0
 """Well below the 60 s after which a session ends a stream that sends nothing."""
 MAX_KEPT_BYTES = 16 << 20
-"""A stream is repeated after a refusal for load only within this size. It exceeds what is in
+"""A stream is repeated after a transient refusal only within this size. It exceeds what is in
 transit when the session stores the first rows, after which the session itself waits."""
 
 
@@ -229,9 +230,9 @@ class Transaction(Writes):
     def _stream_request(self) -> api.CommitResponse | None:
         """Sends `_request`, and returns the response if the call has ended.
 
-        After a refusal for load, it sends the kept requests again in a new call, until the timeout.
+        After a transient refusal, it repeats the kept requests in a new call, until the timeout.
         """
-        refusals: list[OverloadedError] = []
+        refusals: list[JovialError] = []
 
         def send_requests(*requests: api.CommitStreamRequest) -> api.CommitResponse | None:
             assert self._stream is not None
@@ -251,11 +252,11 @@ class Transaction(Writes):
 
         try:
             return send_requests(self._request)
-        except OverloadedError as error:
+        except (OverloadedError, UnavailableError) as error:
             if self._streamed_bytes > MAX_KEPT_BYTES:
                 raise
             refusals.append(error)
-        return self._route.retry(repeat_stream, (OverloadedError,))
+        return self._route.retry(repeat_stream, (OverloadedError, UnavailableError))
 
     def _commit_at_once(self) -> api.CommitResponse:
         may_have_committed = False

@@ -8,6 +8,7 @@ from typing import Self
 from jovial._connection import Route, Session, assume_no_effect
 from jovial._errors import (
     ERRORS_BY_KIND,
+    CompactedError,
     ConflictError,
     IndeterminateError,
     InvalidError,
@@ -23,6 +24,8 @@ from jovial.v1 import session_pb2 as api
 SourceUpdate = tuple[Data, Data, int, int] | tuple[Data, Data | None, int]
 """`(key, value, timestamp, diff)`, or `(key, value, timestamp)` to replace the rows of a key by
 one with `value`, or by none. One append has only one of the two forms."""
+
+PASSED_APPEND_PREFIX = "an advance has passed the append"
 
 _STATE_LOCK = threading.RLock()
 """Makes the start of an append atomic with the choice of the writers that an advance passes."""
@@ -88,6 +91,12 @@ class Writer:
                 # The conflict of a repeat would make it look applied.
                 message = f"the upper is not the expected one: known_upper={known_upper}"
                 raise ConflictError(message) from None
+            except CompactedError as error:
+                # Only the conflict of a repeat would make the append look applied.
+                is_repeat = expected_upper in self._unresolved_uppers
+                if is_repeat or not str(error).startswith(PASSED_APPEND_PREFIX):
+                    raise
+                raise ConflictError(str(error)) from None
             self._record_upper(new_upper)
         except ConflictError:
             with _STATE_LOCK:

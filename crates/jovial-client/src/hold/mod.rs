@@ -237,9 +237,17 @@ impl ReadHold {
 
     /// Raises the hold on `collection` to `since`. Ignores a lower `since` and a collection that is
     /// not held. Downgrades are coalesced, and sent in the background after about 200 ms.
+    ///
+    /// `since` is a position of the held history. The call is ignored if `collection` has another history
+    /// version than the handle through which the hold was acquired.
     pub fn downgrade(&self, collection: &Collection, since: Timestamp) {
         let mut state = self.0.state.lock();
         if let Some(hold) = state.find_hold_mut(collection).filter(|hold| hold.since < since) {
+            let versions = collection.history_version().zip(hold.collection.history_version());
+            if let Some((version, held_version)) = versions.filter(|(given, held)| given != held) {
+                tracing::warn!(%collection, version, held_version, "ignored a downgrade in another history");
+                return;
+            }
             hold.since = since;
             self.0.schedule_flush(&mut state, COALESCING_DELAY);
         }

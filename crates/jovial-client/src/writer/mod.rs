@@ -74,6 +74,10 @@ struct WriterState {
     /// The highest expected upper of an append whose outcome is unknown. Its caller reads the outcome
     /// from the next upper, so no advance may move that.
     unsettled_upper: Option<Timestamp>,
+    /// Only advances have raised the upper above this, unless `sent_count` is above 0.
+    appended_upper: Timestamp,
+    /// The number of its `SentAppend`s.
+    sent_count: usize,
     /// The advance in flight, and whether an append has sent a copy of it.
     running_advance: Option<(SourceAdvance, bool)>,
     /// The latest advance that has timed out or was cancelled.
@@ -102,6 +106,21 @@ impl Drop for PendingAppend<'_> {
         let mut state = self.handle.state.lock();
         state.pending_count -= 1;
         state.unsettled_upper = state.unsettled_upper.max(self.unsettled_upper);
+    }
+}
+
+/// An append in flight that can take effect.
+struct SentAppend<'a> {
+    handle: &'a WriteHandle,
+    /// What `WriterState::appended_upper` is raised to when this is dropped.
+    appended_upper: Timestamp,
+}
+
+impl Drop for SentAppend<'_> {
+    fn drop(&mut self) {
+        let mut state = self.handle.state.lock();
+        state.sent_count -= 1;
+        state.appended_upper = state.appended_upper.max(self.appended_upper);
     }
 }
 
@@ -266,7 +285,8 @@ impl Client {
 
 impl WriteHandle {
     fn new(lease: &Lease, source: &Collection, generation: u64, upper: Timestamp) -> Self {
-        let state = Mutex::new(WriterState { upper, ..WriterState::default() });
+        let state =
+            Mutex::new(WriterState { upper, appended_upper: upper, ..WriterState::default() });
         let (lease, source) = (lease.clone(), source.clone());
         Self { lease, source, generation, is_derived: false, revision: None, state }
     }
@@ -384,7 +404,7 @@ impl WriteHandle {
         let (uppers, deadline) =
             (append.expected_upper..append.new_upper, self.lease.client().get_deadline());
         match append.updates.is_empty() && append.staged_updates.is_empty() {
-            true => self.track_append(uppers, self.mutate_source(append, deadline)).await,
+            true => self.track_append(uppers, self.send_tracked(append, deadline)).await,
             false => self.track_append(uppers, self.append_rows(append, deadline)).await,
         }
     }
@@ -399,7 +419,7 @@ impl WriteHandle {
             (state.upper, state.is_shared)
         };
         let is_outdated = append.expected_upper < current_upper && !is_shared;
-        match self.mutate_source(append, deadline).await {
+        match self.send_tracked(append, deadline).await {
             Err(AppendError::Other(Error { kind: ErrorKind::Indeterminate, .. }))
                 if is_outdated =>
             {
@@ -407,6 +427,38 @@ impl WriteHandle {
             }
             result => result,
         }
+    }
+
+    /// Sends `append`, and records whether it may have raised the upper.
+    async fn send_tracked(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {
+        let Append { expected_upper, new_upper, .. } = append;
+        let sent = {
+            let mut state = self.state.lock();
+            (state.upper <= expected_upper).then(|| {
+                state.sent_count += 1;
+                let appended_upper = Timestamp(expected_upper.0.saturating_add(1));
+                SentAppend { handle: self, appended_upper }
+            })
+        };
+        let result = self.mutate_source(append, deadline).await;
+        if let Some(mut sent) = sent {
+            sent.appended_upper = match &result {
+                Ok(()) => new_upper,
+                Err(AppendError::Other(error)) if error.kind == ErrorKind::Indeterminate => {
+                    sent.appended_upper
+                }
+                Err(_) => Timestamp::MIN,
+            };
+        }
+        result
+    }
+
+    /// Returns whether the upper has passed `expected_upper`, and no append from there has applied.
+    /// The handle must not be shared.
+    #[doc(hidden)]
+    pub fn is_passed_by_advance(&self, expected_upper: Timestamp) -> bool {
+        let state = self.state.lock();
+        state.sent_count == 0 && (state.appended_upper..state.upper).contains(&expected_upper)
     }
 
     async fn mutate_source(&self, append: Append, deadline: Instant) -> Result<(), AppendError> {

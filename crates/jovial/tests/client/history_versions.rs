@@ -531,3 +531,30 @@ async fn refuse_precondition_on_freshest_read_of_leading_source_in_its_successor
     transaction.write(&table, b"old", b"", -1);
     assert_error_kind(transaction.commit().await, ErrorKind::Conflict);
 }
+
+/// Holds the second source of its name at offset 3, and downgrades that hold to offset 9 of the first.
+async fn downgrade_to_offset_of_dropped_source(has_version: bool) {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp(10)).await;
+    let old_version = fixture.attach_version(writer.source()).await.history_version();
+    drop_source(&fixture, writer).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    let sinces = [(fixture.attach_version(writer.source()).await, Timestamp(3))];
+    let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+    let source = resolve_name(&fixture).await;
+    hold.downgrade(&source.with_history_version(old_version.filter(|_| has_version)), Timestamp(9));
+    assert_eq!(hold.get_since(&source), Some(Timestamp(3)), "the hold has moved");
+    hold.downgrade(&sinces[0].0, Timestamp(5));
+    assert_eq!(hold.get_since(&source), Some(Timestamp(5)));
+}
+
+#[tokio::test]
+async fn ignore_downgrade_with_version_of_dropped_source() {
+    downgrade_to_offset_of_dropped_source(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the hold has moved")]
+async fn ignore_downgrade_to_plain_offset_of_dropped_source() {
+    downgrade_to_offset_of_dropped_source(false).await;
+}

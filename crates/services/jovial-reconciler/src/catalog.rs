@@ -62,6 +62,17 @@ pub async fn create_views(
     workload: &dyn Workload,
     specs: &[ViewSpec],
 ) -> Result<Vec<ViewDefinition>> {
+    create_resolved_views(lease, workload, specs, None).await
+}
+
+/// Like [`create_views`], but fails with `not_found` if an input is not among `input_ids`, which its
+/// caller has resolved earlier.
+pub async fn create_resolved_views(
+    lease: &Lease,
+    workload: &dyn Workload,
+    specs: &[ViewSpec],
+    input_ids: Option<&BTreeSet<CollectionId>>,
+) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
     for spec in specs {
         validate_cluster_name(&spec.cluster)?;
@@ -81,6 +92,12 @@ pub async fn create_views(
     let mut inputs = Vec::new();
     for spec in specs {
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
+    }
+    let is_later_owner =
+        |input: &&Collection| input_ids.is_some_and(|ids| !ids.contains(&input.id()));
+    if let Some(input) = inputs.iter().flatten().find(is_later_owner) {
+        let message = format!("collection {input} was dropped or renamed during the call");
+        return Err(Error::new(ErrorKind::NotFound, message));
     }
     let sources = inputs.iter().flatten().filter(|input| input.kind() == CollectionKind::Source);
     let source_names = Vec::from_iter(sources.map(Collection::name));

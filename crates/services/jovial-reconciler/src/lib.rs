@@ -35,8 +35,8 @@ mod worker;
 mod workload;
 
 pub use catalog::{
-    DefinitionHistory, ViewSpec, create_views, define_views, ensure_table, list_assignments,
-    list_views, repair_views,
+    DefinitionHistory, ViewSpec, create_resolved_views, create_views, define_views, ensure_table,
+    list_assignments, list_views, repair_views,
 };
 pub use cluster::{ClusterStatus, list_clusters, set_issued_replica_count, set_replica_count};
 pub use controller::run_controller;

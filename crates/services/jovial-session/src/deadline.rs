@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -65,7 +66,7 @@ const NAME_CALLS: &[&str] = &[
 
 pub async fn enforce_deadline(
     State(session): State<Arc<Session>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let header = request.headers().get(TIMEOUT_HEADER);
@@ -78,15 +79,15 @@ pub async fn enforce_deadline(
     }
     let (name, now) = (find_call_name(request.uri().path()), Instant::now());
     let mut start = now;
-    if name.is_some_and(|it| NAME_CALLS.contains(&it)) {
+    if let Some(name) = name.filter(|it| NAME_CALLS.contains(it)) {
         start = session.stalls.get_earliest_arrival(now);
-        let max_age = now.saturating_duration_since(start);
-        if max_age > timeout.unwrap_or(session.client.timeout()) {
-            let message = format!(
-                "the call may have arrived while the session was stalled, longer ago than its timeout: \
-                 max_age={max_age:?}"
-            );
-            return refuse_call(request, Error::new(ErrorKind::Unavailable, message)).await;
+        let timeout = timeout.unwrap_or(session.client.timeout());
+        if let Err(error) = check_stall(start, now, timeout) {
+            return refuse_call(request, error).await;
+        }
+        // A stream takes effect before its end.
+        if !["commit_stream", "commit_ordered"].contains(&name) {
+            request = request.map(|body| check_stall_at_end(session, body, timeout));
         }
     }
     let Some(timeout) = timeout else { return next.run(request).await };
@@ -96,6 +97,32 @@ pub async fn enforce_deadline(
     let deadline = start + timeout.min(MAX_TIMEOUT);
     let response = timeout_at(deadline, Client::run_with_deadline(deadline, next.run(request)));
     response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
+}
+
+/// Fails if a request that is read at `now` may have waited for over `timeout`.
+fn check_stall(earliest_arrival: Instant, now: Instant, timeout: Duration) -> Result<()> {
+    let max_age = now.saturating_duration_since(earliest_arrival);
+    if max_age <= timeout {
+        return Ok(());
+    }
+    let message = format!(
+        "the call may have arrived while the session was stalled, longer ago than its timeout: \
+         max_age={max_age:?}"
+    );
+    Err(Error::new(ErrorKind::Unavailable, message))
+}
+
+/// Repeats [`check_stall`] at the end of `body`, since a stall may follow the headers.
+fn check_stall_at_end(session: Arc<Session>, body: Body, timeout: Duration) -> Body {
+    Body::from_stream(async_stream::stream! {
+        for await chunk in body.into_data_stream() {
+            yield chunk.map_err(axum::Error::into_inner);
+        }
+        let now = Instant::now();
+        if let Err(error) = check_stall(session.stalls.get_earliest_arrival(now), now, timeout) {
+            yield Err(error.into());
+        }
+    })
 }
 
 /// Makes the producer of a response stream fail with `kind` at the deadline of the current call, if it has one.

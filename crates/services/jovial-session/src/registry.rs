@@ -10,6 +10,9 @@ use tokio::time::Instant;
 use crate::access::Caller;
 use crate::budget::{Budget, Permit};
 
+/// Identifiers are below this, so that every JSON parser keeps them exact.
+pub const HANDLE_LIMIT: u64 = 1 << 53;
+
 struct Entry<T> {
     owner: Caller,
     deadline: Instant,
@@ -39,7 +42,7 @@ impl<T> Registry<T> {
     }
 
     /// Returns the handle's identifier. It is random, so that another session does not mistake it
-    /// for its own, and below 2^53, so that every JSON parser keeps it exact.
+    /// for its own.
     pub fn insert_reserved(
         &self,
         owner: &Caller,
@@ -48,12 +51,25 @@ impl<T> Registry<T> {
         handle: T,
     ) -> u64 {
         let mut entries = self.entries.lock();
-        let id = std::iter::repeat_with(|| rand::random_range(1..1 << 53))
+        let id = std::iter::repeat_with(|| rand::random_range(1..HANDLE_LIMIT))
             .find(|id| !entries.contains_key(id))
             .expect("the iterator is infinite");
         let deadline = Instant::now() + timeout;
         entries.insert(id, Entry { owner: owner.clone(), deadline, handle, _permit });
         id
+    }
+
+    /// Like [`Self::insert_reserved`], with an `id` that no other handle has had.
+    pub fn insert_with_id(
+        &self,
+        owner: &Caller,
+        id: u64,
+        _permit: Permit,
+        timeout: Duration,
+        handle: T,
+    ) {
+        let deadline = Instant::now() + timeout;
+        self.entries.lock().insert(id, Entry { owner: owner.clone(), deadline, handle, _permit });
     }
 
     /// Returns the handle if `owner` has it, and does not renew it.

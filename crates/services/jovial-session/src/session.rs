@@ -15,8 +15,8 @@ use tokio_util::task::TaskTracker;
 
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
-use crate::calls::CallerLease;
-use crate::idempotency::OrphanEnds;
+use crate::calls::{CallerLease, EndedHandles};
+use crate::idempotency::{ErasureTimes, OrphanEnds};
 use crate::limits::{
     CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTINGS, MAX_ORDERED_BYTES, MAX_ORDERED_STREAMS,
     MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS, MAX_SAVEPOINT_STATE_BYTES,
@@ -53,6 +53,7 @@ pub struct Session {
     pub holds: Arc<Registry<Arc<CallerHold>>>,
     pub reservations: Registry<Reservation>,
     pub leases: Registry<Arc<CallerLease>>,
+    pub ended_leases: EndedHandles,
     pub unreleased_leases: Budget,
     pub savepoint_state: Budget,
     pub streams: Budget,
@@ -70,6 +71,7 @@ pub struct Session {
     /// until the lease expires, so that their callers can resume through another session.
     pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
     pub orphan_ends: OrphanEnds,
+    pub erasure_times: ErasureTimes,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
     pub stalls: StallDetector,
@@ -85,6 +87,7 @@ impl Session {
             holds: Arc::new(Registry::new("max_holds", MAX_HANDLES, CALLER_TIMEOUT)),
             reservations: Registry::new("max_reservations", MAX_HANDLES, RESERVATION_TIMEOUT),
             leases: Registry::new("max_leases", MAX_LEASES, CALLER_TIMEOUT),
+            ended_leases: EndedHandles::default(),
             unreleased_leases: Budget::new("max_unreleased_leases", MAX_UNRELEASED_LEASES),
             savepoint_state: Budget::new("max_savepoint_state_bytes", MAX_SAVEPOINT_STATE_BYTES),
             streams: Budget::new("max_streams", MAX_STREAMS),
@@ -100,6 +103,7 @@ impl Session {
             listen_pages: Arc::default(),
             interrupted_sources: Arc::default(),
             orphan_ends: OrphanEnds::default(),
+            erasure_times: ErasureTimes::default(),
             detached_calls: TaskTracker::new(),
             stalls: StallDetector::new(Instant::now()),
             lease: watch::Sender::default(),

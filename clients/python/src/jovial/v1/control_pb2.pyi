@@ -208,7 +208,7 @@ class AddHoldsResponse(_message.Message):
     def __init__(self, sinces: _Optional[_Mapping[str, int]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class DowngradeHoldsRequest(_message.Message):
-    __slots__ = ("lease", "sinces", "sequence", "history_versions", "requires_history_versions")
+    __slots__ = ("lease", "sinces", "sequence", "history_versions")
     class SincesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -227,13 +227,11 @@ class DowngradeHoldsRequest(_message.Message):
     SINCES_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
-    REQUIRES_HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     lease: int
     sinces: _containers.ScalarMap[str, int]
     sequence: int
     history_versions: _containers.ScalarMap[str, int]
-    requires_history_versions: bool
-    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., requires_history_versions: _Optional[bool] = ...) -> None: ...
+    def __init__(self, lease: _Optional[int] = ..., sinces: _Optional[_Mapping[str, int]] = ..., sequence: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class DowngradeHoldsResponse(_message.Message):
     __slots__ = ()

@@ -499,7 +499,7 @@ class Savepoint(_message.Message):
     def __init__(self, name: _Optional[str] = ..., since: _Optional[int] = ..., collections: _Optional[_Iterable[str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., ttl_ms: _Optional[int] = ..., remaining_ttl_ms: _Optional[int] = ..., is_outdated: _Optional[bool] = ..., advance_id: _Optional[str] = ...) -> None: ...
 
 class CreateSavepointRequest(_message.Message):
-    __slots__ = ("name", "collections", "ttl_ms", "timestamp", "freshness", "history_versions")
+    __slots__ = ("name", "collections", "ttl_ms", "timestamp", "freshness", "history_versions", "issued_at")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -513,16 +513,18 @@ class CreateSavepointRequest(_message.Message):
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
     collections: _containers.RepeatedScalarFieldContainer[str]
     ttl_ms: int
     timestamp: int
     freshness: Freshness
     history_versions: _containers.ScalarMap[str, int]
-    def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., collections: _Optional[_Iterable[str]] = ..., ttl_ms: _Optional[int] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class AdvanceSavepointRequest(_message.Message):
-    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run", "history_versions", "advance_id", "requires_history_versions")
+    __slots__ = ("name", "timestamp", "freshness", "ttl_ms", "is_dry_run", "history_versions", "advance_id")
     class HistoryVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -537,7 +539,6 @@ class AdvanceSavepointRequest(_message.Message):
     IS_DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     ADVANCE_ID_FIELD_NUMBER: _ClassVar[int]
-    REQUIRES_HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     name: str
     timestamp: int
     freshness: Freshness
@@ -545,8 +546,7 @@ class AdvanceSavepointRequest(_message.Message):
     is_dry_run: bool
     history_versions: _containers.ScalarMap[str, int]
     advance_id: str
-    requires_history_versions: bool
-    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., advance_id: _Optional[str] = ..., requires_history_versions: _Optional[bool] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., ttl_ms: _Optional[int] = ..., is_dry_run: _Optional[bool] = ..., history_versions: _Optional[_Mapping[str, int]] = ..., advance_id: _Optional[str] = ...) -> None: ...
 
 class GetSavepointRequest(_message.Message):
     __slots__ = ("name",)
@@ -555,10 +555,12 @@ class GetSavepointRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class DropSavepointRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "issued_at")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class DropSavepointResponse(_message.Message):
     __slots__ = ()
@@ -577,14 +579,16 @@ class ListSavepointsResponse(_message.Message):
     def __init__(self, savepoints: _Optional[_Iterable[_Union[Savepoint, _Mapping]]] = ...) -> None: ...
 
 class CreateCollectionsRequest(_message.Message):
-    __slots__ = ("names", "kind", "retention_ms")
+    __slots__ = ("names", "kind", "retention_ms", "issued_at")
     NAMES_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     names: _containers.RepeatedScalarFieldContainer[str]
     kind: CollectionKind
     retention_ms: int
-    def __init__(self, names: _Optional[_Iterable[str]] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., retention_ms: _Optional[int] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., retention_ms: _Optional[int] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class CreateCollectionsResponse(_message.Message):
     __slots__ = ()
@@ -609,24 +613,28 @@ class DropCollectionsResponse(_message.Message):
     def __init__(self, views: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RenameCollectionRequest(_message.Message):
-    __slots__ = ("name", "new_name")
+    __slots__ = ("name", "new_name", "issued_at")
     NAME_FIELD_NUMBER: _ClassVar[int]
     NEW_NAME_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
     new_name: str
-    def __init__(self, name: _Optional[str] = ..., new_name: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., new_name: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class RenameCollectionResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class SwapCollectionsRequest(_message.Message):
-    __slots__ = ("first", "second")
+    __slots__ = ("first", "second", "issued_at")
     FIRST_FIELD_NUMBER: _ClassVar[int]
     SECOND_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     first: str
     second: str
-    def __init__(self, first: _Optional[str] = ..., second: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, first: _Optional[str] = ..., second: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class SwapCollectionsResponse(_message.Message):
     __slots__ = ()
@@ -699,18 +707,20 @@ class SetMetadataResponse(_message.Message):
     def __init__(self, metadata_version: _Optional[int] = ...) -> None: ...
 
 class CreateViewRequest(_message.Message):
-    __slots__ = ("name", "cluster", "op", "inputs", "plan")
+    __slots__ = ("name", "cluster", "op", "inputs", "plan", "issued_at")
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     OP_FIELD_NUMBER: _ClassVar[int]
     INPUTS_FIELD_NUMBER: _ClassVar[int]
     PLAN_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_AT_FIELD_NUMBER: _ClassVar[int]
     name: str
     cluster: str
     op: str
     inputs: _containers.RepeatedScalarFieldContainer[str]
     plan: str
-    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ...) -> None: ...
+    issued_at: int
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ..., plan: _Optional[str] = ..., issued_at: _Optional[int] = ...) -> None: ...
 
 class CreateViewResponse(_message.Message):
     __slots__ = ()

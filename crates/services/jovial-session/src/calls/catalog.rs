@@ -5,9 +5,11 @@ use std::time::Duration;
 use jovial_api as api;
 use jovial_client::limits::MAX_METADATA_BYTES;
 use jovial_client::{
-    Collection, CollectionKind, CollectionSpec, Error, ErrorKind, Result, Timestamp,
+    Client, Collection, CollectionKind, CollectionSpec, Error, ErrorKind, MAX_CATALOG_BATCH,
+    Result, Timestamp,
 };
 use jovial_reconciler::{DropMode, drop_collections};
+use tokio::time::Instant;
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
@@ -17,7 +19,7 @@ use crate::session::{Session, translate_fenced};
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
 
-/// No caller gives up on a call, repeats it and uses its name again within this time.
+/// A drop that is this recent waits for as long for the check of its issue time, and then goes on without.
 const MAX_UNCHECKED_AGE: Duration = Duration::from_secs(1);
 
 impl Session {
@@ -29,6 +31,7 @@ impl Session {
         check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
         caller.authorize_collections(&request.names)?;
         let permit = self.take_name_memory(caller, &request.names)?;
+        self.check_call_age(request.issued_at).await?;
         let create_spec = match api::CollectionKind::try_from(request.kind) {
             Ok(api::CollectionKind::Table) => CollectionSpec::table,
             Ok(api::CollectionKind::Source) => CollectionSpec::source,
@@ -39,7 +42,15 @@ impl Session {
             spec.with_retention(retention)
         });
         let (client, specs) = (self.client.clone(), specs.collect::<Vec<_>>());
-        let create = async move { client.create_collections(&specs).await };
+        // One batch is atomic, so its deadline leaves nothing incomplete.
+        let deadline = Client::get_scope_deadline().filter(|_| specs.len() <= MAX_CATALOG_BATCH);
+        let create = async move {
+            let create = client.create_collections(&specs);
+            match deadline {
+                Some(deadline) => Client::run_with_deadline(deadline, create).await,
+                None => create.await,
+            }
+        };
         self.run_to_completion(caller, permit, create).await?;
         Ok(api::CreateCollectionsResponse {})
     }
@@ -73,20 +84,35 @@ impl Session {
         Ok(api::DropCollectionsResponse { views })
     }
 
-    /// Fails with `conflict` if one of `collections` has got its name after `issued_at`. A recent call is not
-    /// checked, since that needs the partitions, and a drop must also work on one that refuses a collection.
+    /// Fails with `conflict` if one of `collections` has got its name after `issued_at`. A recent call passes
+    /// if a partition does not answer, since a drop must also work on one that refuses a collection.
     pub(super) async fn check_issue_time(
         &self,
         collections: &[Collection],
         issued_at: Option<u64>,
     ) -> Result<()> {
-        let Some(issued_at) = issued_at.map(Timestamp) else { return Ok(()) };
-        if self.client.get_timestamp().await? <= issued_at + MAX_UNCHECKED_AGE {
-            return Ok(());
+        let Some(timestamp) = issued_at.map(Timestamp) else { return Ok(()) };
+        let is_recent = self.client.get_timestamp().await? <= timestamp + MAX_UNCHECKED_AGE;
+        let check = self.check_named_before(collections, issued_at);
+        if !is_recent {
+            return check.await;
         }
+        match tokio::time::timeout(MAX_UNCHECKED_AGE, check).await {
+            Ok(Err(error)) if error.kind == ErrorKind::Conflict => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_issue_time`], but no call passes unchecked.
+    async fn check_named_before(
+        &self,
+        collections: &[Collection],
+        issued_at: Option<u64>,
+    ) -> Result<()> {
+        let Some(issued_at) = issued_at.map(Timestamp) else { return Ok(()) };
         let descriptions = self.client.describe_collections(collections).await?;
         for (collection, description) in collections.iter().zip(descriptions) {
-            let named_at = description.created_at.max(collection.get_name_since());
+            let named_at = description.created_at.max(collection.get_name_since().previous());
             if named_at > issued_at {
                 let message = format!(
                     "collection {collection} has got its name since the call was issued: \
@@ -96,6 +122,23 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Fails with `unavailable` if the call's timeout has passed since `issued_at`. It is for the calls whose
+    /// subject has no time of creation to compare with.
+    pub(super) async fn check_call_age(&self, issued_at: Option<u64>) -> Result<()> {
+        let Some(issued_at) = issued_at.map(Timestamp) else { return Ok(()) };
+        let timeout = Client::get_scope_deadline().map_or(self.client.timeout(), |deadline| {
+            deadline.saturating_duration_since(Instant::now())
+        });
+        let age = self.client.get_timestamp().await?.duration_since(issued_at);
+        if age <= timeout {
+            return Ok(());
+        }
+        let message = format!(
+            "the call was issued longer ago than its timeout: issued_at={issued_at}, age={age:?}"
+        );
+        Err(Error::new(ErrorKind::Unavailable, message))
     }
 
     pub async fn rename_collection(
@@ -108,6 +151,7 @@ impl Session {
         let _permit = self.take_name_memory(caller, &names)?;
         let rename = retry_stale_names(|| async {
             let collection = self.client.resolve_collection(&names[0]).await?;
+            self.check_named_before(std::slice::from_ref(&collection), request.issued_at).await?;
             self.client.rename_collection(&collection, &names[1]).await
         });
         rename.await.map(|()| api::RenameCollectionResponse {})
@@ -123,6 +167,7 @@ impl Session {
         let _permit = self.take_name_memory(caller, &names)?;
         let swap = retry_stale_names(|| async {
             let collections = self.client.resolve_collections(&names).await?;
+            self.check_named_before(&collections, request.issued_at).await?;
             self.client.swap_collections(&collections[0], &collections[1]).await
         });
         swap.await.map(|()| api::SwapCollectionsResponse {})

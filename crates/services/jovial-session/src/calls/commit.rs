@@ -197,6 +197,7 @@ impl<'a> PendingCommit<'a> {
     async fn finish(mut self) -> Result<api::CommitResponse> {
         if let Some((key, read_timestamp)) = &self.key {
             let written = Vec::from_iter(self.builder.iter_written_tables().map(|(_, it)| it));
+            key.check_tenant_life(self.key_created_at).await?;
             key.check_unused(self.lease.lease.id(), Some(&written), self.key_created_at).await?;
             let tables = key.encode_tables(self.builder.iter_written_tables());
             key.claim_for_commit(&mut self.builder.transaction, *read_timestamp, tables);

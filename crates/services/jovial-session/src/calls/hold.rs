@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use jovial_api as api;
 use jovial_client::{
-    Collection, CollectionId, Error, ErrorKind, LeaseState, Result, TenantState,
+    Client, Collection, CollectionId, Error, ErrorKind, LeaseState, Result, TenantState,
     split_collection_name,
 };
 
@@ -172,8 +172,7 @@ impl Session {
             by_tenant.entry(tenant).or_default().push(collection.clone());
         }
         for (tenant, collections) in by_tenant {
-            let description = self.client.get_tenant_details(tenant).await?.description;
-            if description.is_some_and(|it| it.entry.state != TenantState::Active) {
+            if is_tenant_dropped(&self.client, tenant).await? {
                 handle.released_collection.get_or_init(|| collections[0].name().to_owned());
                 handle.hold.remove(&collections).await.map_err(translate_query_error)?;
             }
@@ -190,4 +189,9 @@ impl Session {
         drop(self.holds.remove_handle(caller, request.hold));
         Ok(api::ReleaseHoldResponse {})
     }
+}
+
+pub(super) async fn is_tenant_dropped(client: &Client, tenant: &str) -> Result<bool> {
+    let description = client.get_tenant_details(tenant).await?.description;
+    Ok(description.is_some_and(|it| it.entry.state != TenantState::Active))
 }

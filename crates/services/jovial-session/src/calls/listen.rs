@@ -4,15 +4,20 @@
 //! before it sends the first row of a large batch, and keeps it until it has sent an upper. While it
 //! waits for memory, it keeps only its hold and its position. Small batches need no memory.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use jovial_api as api;
-use jovial_client::{Lease, Listen, ListenBatch, Result, Timestamp};
+use jovial_client::{
+    CollectionId, Error, ErrorKind, Lease, Listen, ListenBatch, Result, Timestamp,
+    split_collection_name,
+};
 use tokio::time::{Instant, timeout};
 
+use super::hold::is_tenant_dropped;
 use super::page::PageBuilder;
 use super::read::count_excess_bytes;
 use super::stream::ResponseSender;
@@ -25,6 +30,8 @@ use crate::session::run_under_lease;
 const IDLE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A listen that stays behind returns its memory at its first upper after this long.
 const TIME_SLICE: Duration = Duration::from_secs(1);
+/// A listen checks for a drop of its tenants each time that it has waited this long for its caller.
+const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct ListenForwarder {
     pub lease: Lease,
@@ -34,6 +41,9 @@ pub(super) struct ListenForwarder {
     pub page_budget: Arc<ListenBudget>,
     /// The memory of the pages in flight, if none exceeds `PAGE_BYTES`.
     pub prefetch_bytes: usize,
+    pub collections: Vec<CollectionId>,
+    /// The time that sends have taken since the last check for a drop.
+    pub send_duration: Duration,
 }
 
 impl ListenForwarder {
@@ -96,6 +106,30 @@ impl ListenForwarder {
         run_under_lease(&self.lease, self.listen.next_batch()).await
     }
 
+    /// Fails with `not_found` if the tenant of a collection is dropped. The listen itself reports that only
+    /// after its backlog, and its hold delays the erasure until then.
+    async fn record_send(&mut self, started_at: Instant) -> Result<()> {
+        self.send_duration += started_at.elapsed();
+        if self.send_duration < DROP_CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.send_duration = Duration::ZERO;
+        // An outage of the catalog must not end the listen.
+        let client = self.lease.client().with_timeout(DROP_CHECK_INTERVAL / 5);
+        let entries = client.get_catalog_entries(&self.collections).await.unwrap_or_default();
+        let mut checked_tenants = BTreeSet::new();
+        for entry in entries.iter().flatten().filter(|entry| entry.is_dropped) {
+            let (tenant, _) = split_collection_name(&entry.name)?;
+            if checked_tenants.insert(tenant)
+                && is_tenant_dropped(&client, tenant).await == Ok(true)
+            {
+                let message = format!("collection {} was dropped with its tenant", entry.name);
+                return Err(Error::new(ErrorKind::NotFound, message));
+            }
+        }
+        Ok(())
+    }
+
     async fn send_batch(
         &mut self,
         batch: ListenBatch,
@@ -104,7 +138,9 @@ impl ListenForwarder {
     ) -> Result<()> {
         for chunk in &batch.updates {
             for page in self.builder.add_chunk(chunk) {
+                let started_at = Instant::now();
                 self.sender.send_message(page.into_listen_response(None, None)).await?;
+                self.record_send(started_at).await?;
             }
         }
         let Some(upper) = batch.get_progress().filter(|upper| upper > sent_upper) else {
@@ -113,13 +149,18 @@ impl ListenForwarder {
         *sent_upper = upper;
         let page = self.builder.take_page();
         let message = page.into_listen_response(Some(upper.0), self.listen.history_version());
-        let mut send = pin!(self.sender.send_message(message));
-        if !has_memory {
-            match timeout(IDLE_TIMEOUT, &mut send).await {
-                Ok(result) => return result,
-                Err(_) => self.listen.pause_at(upper),
+        let started_at = Instant::now();
+        let send = async {
+            let mut send = pin!(self.sender.send_message(message));
+            if !has_memory {
+                match timeout(IDLE_TIMEOUT, &mut send).await {
+                    Ok(result) => return result,
+                    Err(_) => self.listen.pause_at(upper),
+                }
             }
-        }
-        send.await
+            send.await
+        };
+        send.await?;
+        self.record_send(started_at).await
     }
 }

@@ -24,7 +24,7 @@ use jovial_client::{
     Collection, Error, ErrorKind, KeyRange, ReadTime, Result, Timestamp, is_rename_error,
 };
 
-pub use self::control::CallerLease;
+pub use self::control::{CallerLease, EndedHandles};
 pub use self::stream::ResponseStream;
 use crate::access::Caller;
 use crate::budget::Permit;

@@ -242,12 +242,22 @@ impl Session {
         listen.set_hold_delay(CALLER_TIMEOUT);
         let (page_budget, prefetch_bytes) =
             (self.listen_pages.clone(), PREFETCH_PAGE_COUNT * count_page_bytes(&targets));
+        let collections = Vec::from_iter(targets.iter().map(|target| target.collection.id()));
         let builder = PageBuilder::new(targets, as_batches);
         Ok(self.spawn_stream(caller, stream_permit, async move |sender| {
             let _permit = permit;
-            ListenForwarder { lease, listen, builder, sender, page_budget, prefetch_bytes }
-                .run()
-                .await
+            ListenForwarder {
+                lease,
+                listen,
+                builder,
+                sender,
+                page_budget,
+                prefetch_bytes,
+                collections,
+                send_duration: Default::default(),
+            }
+            .run()
+            .await
         }))
     }
 

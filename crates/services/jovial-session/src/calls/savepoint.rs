@@ -40,6 +40,7 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
         let permit = self.take_name_memory(caller, &request.collections)?;
+        self.check_call_age(request.issued_at).await?;
         let state_bytes = request.collections.len() * COLLECTION_STATE_BYTES;
         let state = self.wait_for_savepoint_state(caller, state_bytes).await?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
@@ -60,16 +61,8 @@ impl Session {
     ) -> Result<api::Savepoint> {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
-        let api::AdvanceSavepointRequest { name, mut history_versions, .. } = request;
+        let api::AdvanceSavepointRequest { name, history_versions, .. } = request;
         let _permit = self.take_savepoint_memory(caller, &name).await?;
-        // Without the flag, a timestamp that has no version is one of the history that is held.
-        if request.timestamp.is_some()
-            && history_versions.is_empty()
-            && !request.requires_history_versions
-        {
-            let savepoint = self.client.get_savepoint(&name).await?;
-            history_versions = list_history_versions(&savepoint.collections);
-        }
         if request.is_dry_run {
             let plan = self.client.plan_savepoint_advance(&name, time, &history_versions);
             let (savepoint, _) = plan.await.map_err(translate_fenced)?;
@@ -102,6 +95,7 @@ impl Session {
         request: api::DropSavepointRequest,
     ) -> Result<api::DropSavepointResponse> {
         caller.authorize_savepoint(&request.name)?;
+        self.check_call_age(request.issued_at).await?;
         self.client.drop_savepoint(&request.name).await?;
         Ok(api::DropSavepointResponse {})
     }

@@ -32,14 +32,19 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         caller.authorize_collections(&request.inputs)?;
         let permit = self.take_name_memory(caller, &request.inputs)?;
-        let api::CreateViewRequest { name, cluster, op, inputs, plan } = request;
+        let api::CreateViewRequest { name, cluster, op, inputs, plan, issued_at } = request;
+        self.check_call_age(issued_at).await?;
         let (plan, workload) = self.select_plan(op, plan)?;
+        // The end of the call stops this, so a change that runs late reads no later owner of a name.
+        let resolved = self.client.resolve_current_collections(&inputs).await?;
+        let input_ids = resolved.iter().map(|input| input.id()).collect();
         let specs = [ViewSpec { name, cluster, plan, inputs }];
         let lease = self.get_lease().await?;
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let create = async move {
             let _slot = slot;
-            jovial_reconciler::create_views(&lease, &*workload, &specs).await
+            jovial_reconciler::create_resolved_views(&lease, &*workload, &specs, Some(&input_ids))
+                .await
         };
         self.run_to_completion(caller, permit, create).await.map_err(translate_fenced)?;
         Ok(api::CreateViewResponse {})

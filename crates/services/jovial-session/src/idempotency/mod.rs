@@ -17,6 +17,7 @@
 //! and a backup copy into the row.
 
 mod age;
+mod erasures;
 mod expiry;
 mod histories;
 mod orphans;
@@ -33,6 +34,7 @@ use jovial_client::{
 use jovial_reconciler::ensure_table;
 use serde::{Deserialize, Serialize};
 
+pub use self::erasures::ErasureTimes;
 pub use self::expiry::expire_keys;
 pub use self::orphans::OrphanEnds;
 use crate::access::Caller;

@@ -118,7 +118,7 @@ impl Session {
     ) -> Result<api::AddHoldsResponse> {
         let api::AddHoldsRequest { lease: handle, sinces, at_least, history_versions, .. } =
             request;
-        let entry = self.find_lease(caller, *handle)?;
+        let entry = self.find_lease(caller, *handle).await?;
         let take_permit = |_| self.read_state.take_units(caller, TARGET_OVERHEAD_BYTES);
         let permits = sinces.keys().map(take_permit).collect::<Result<Vec<_>>>()?;
         let names = Vec::from_iter(sinces.keys());
@@ -220,7 +220,7 @@ impl Session {
             };
             let version = request.history_versions.get(name).copied();
             history.check_version(collection, version)?;
-            if version.is_none() && history.is_replacement && request.requires_history_versions {
+            if version.is_none() && history.is_replacement {
                 ambiguous.push((collection, Timestamp(*since)));
             }
         }
@@ -232,7 +232,7 @@ impl Session {
         caller: &Caller,
         request: api::DowngradeHoldsRequest,
     ) -> Result<api::DowngradeHoldsResponse> {
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let set = entry.lock_holds(request.sequence).await?;
         let sinces = set.resolve_names(&request.sinces, Timestamp)?;
         self.check_downgrades(&set, &request).await?;
@@ -248,7 +248,7 @@ impl Session {
         caller: &Caller,
         request: api::SetHoldLagsRequest,
     ) -> Result<api::SetHoldLagsResponse> {
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let set = &mut *entry.lock_holds(request.sequence).await?;
         let lags = set.resolve_names(&request.lags_ms, Duration::from_millis)?;
         // An error must leave every group unchanged.
@@ -284,7 +284,7 @@ impl Session {
         caller: &Caller,
         request: api::AdvanceHoldsRequest,
     ) -> Result<api::AdvanceHoldsResponse> {
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let set = entry.lock_holds(request.sequence).await?;
         let limits = set.resolve_names(&request.limits, Timestamp)?;
         if set.groups.iter().all(|group| group.watch.is_none()) {
@@ -306,7 +306,7 @@ impl Session {
         caller: &Caller,
         request: api::RemoveHoldsRequest,
     ) -> Result<api::RemoveHoldsResponse> {
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let HoldSet { groups, names } = &mut *entry.lock_holds(request.sequence).await?;
         let mut removed = Vec::from_iter(groups.iter().map(|_| Vec::new()));
         for held in request.collections.iter().filter_map(|name| names.remove(name)) {

@@ -3,8 +3,8 @@
 //! Only `RenewLease` resets the watchdog of a lease. A paused caller's connection stays open, and
 //! its campaigns and streams go on, so none of those shows that it is alive.
 //!
-//! An unknown handle is `fenced`, so a handle is removed only once its lease has ended: it is closed,
-//! and no write under it can take effect. Between the close and the end, calls are `unavailable`.
+//! A call is `fenced` only once its lease has ended, so that no write under it can take effect. Until then,
+//! calls under a lease that is closed, or that another session has opened, are `unavailable`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::holds::HoldSet;
+use super::lease_handle::HandleCodec;
 use super::writer::WriterSet;
 use crate::access::Caller;
 use crate::budget::{DelayedPermit, Permit};
@@ -39,6 +40,7 @@ const RELEASE_DELAY: Duration = Duration::from_secs(20);
 /// A caller's lease, and the handles under it.
 pub struct CallerLease {
     pub lease: Lease,
+    handle: u64,
     duration: Duration,
     /// The handle of the lease that won this one in an election.
     parent_handle: Option<u64>,
@@ -137,7 +139,7 @@ impl Session {
         request: api::RenewLeaseRequest,
     ) -> Result<api::RenewLeaseResponse> {
         let CallerLease { lease, duration, parent_handle, .. } =
-            &*self.find_lease(caller, request.lease)?;
+            &*self.find_lease(caller, request.lease).await?;
         // A child shares its parent's watchdog, so its renewal keeps both in the store.
         for handle in parent_handle.iter().chain([&request.lease]) {
             self.leases.update_handle(caller, *handle, HANDLE_TIMEOUT_FACTOR * *duration, |_| ());
@@ -159,7 +161,10 @@ impl Session {
             if !entry.lease.has_ended() {
                 return Err(describe_closing_lease(ErrorKind::Indeterminate, request.lease));
             }
+            self.ended_leases.insert_handle(request.lease);
             self.leases.remove_handle(caller, request.lease);
+        } else {
+            self.check_unknown_lease_ended(caller, request.lease).await?;
         }
         Ok(api::CloseLeaseResponse {})
     }
@@ -170,8 +175,18 @@ impl Session {
             if has_expired {
                 entry.close_in_background();
             }
-            !entry.lease.has_ended()
+            !self.record_if_ended(entry)
         });
+        self.ended_leases.remove_expired(Instant::now());
+    }
+
+    /// Returns whether the lease of `entry` has ended, which the session then remembers without `entry`.
+    fn record_if_ended(&self, entry: &CallerLease) -> bool {
+        let has_ended = entry.lease.has_ended();
+        if has_ended {
+            self.ended_leases.insert_handle(entry.handle);
+        }
+        has_ended
     }
 
     /// Closes every lease before its holds are dropped, so that those last until their owner has
@@ -181,7 +196,7 @@ impl Session {
         let close =
             async |entry: &Arc<CallerLease>| entry.lease.with_timeout(CLOSE_TIMEOUT).close().await;
         futures::future::join_all(entries.iter().map(close)).await;
-        self.leases.retain_handles(Instant::now(), |entry, _| !entry.lease.has_ended());
+        self.leases.retain_handles(Instant::now(), |entry, _| !self.record_if_ended(entry));
     }
 
     pub async fn campaign(
@@ -190,7 +205,7 @@ impl Session {
         request: api::CampaignRequest,
     ) -> Result<api::CampaignResponse> {
         caller.authorize_election(&request.role)?;
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let CallerLease { lease, duration, .. } = &*entry;
         let (election, permit) =
             (lease.open_election(&request.role), self.leases.reserve_handle(caller)?);
@@ -224,24 +239,49 @@ impl Session {
         parent_handle: Option<u64>,
     ) -> u64 {
         let (holds, writers) = Default::default();
+        let handle =
+            HandleCodec::new(self.client.get_cluster_id(), caller).encode_lease(lease.id());
         let entry =
-            Arc::new(CallerLease { lease, duration, parent_handle, holds, writers, _unreleased });
-        self.leases.insert_reserved(caller, permit, HANDLE_TIMEOUT_FACTOR * duration, entry)
+            CallerLease { lease, handle, duration, parent_handle, holds, writers, _unreleased };
+        let timeout = HANDLE_TIMEOUT_FACTOR * duration;
+        self.leases.insert_with_id(caller, handle, permit, timeout, Arc::new(entry));
+        handle
     }
 
-    pub(super) fn find_lease(&self, caller: &Caller, handle: u64) -> Result<Arc<CallerLease>> {
+    pub(super) async fn find_lease(
+        &self,
+        caller: &Caller,
+        handle: u64,
+    ) -> Result<Arc<CallerLease>> {
         match self.leases.get_handle(caller, handle) {
             Some(entry) if has_ended(&entry.lease) => {
                 Err(describe_closed_lease(&entry.lease, handle))
             }
-            entry => entry.ok_or_else(|| describe_ended_lease(handle)),
+            Some(entry) => Ok(entry),
+            None => {
+                Box::pin(self.check_unknown_lease_ended(caller, handle)).await?;
+                Err(describe_ended_lease(handle))
+            }
         }
+    }
+
+    /// Fails with `unavailable` unless the lease of `handle`, which this session does not keep, has ended.
+    async fn check_unknown_lease_ended(&self, caller: &Caller, handle: u64) -> Result<()> {
+        let lease = HandleCodec::new(self.client.get_cluster_id(), caller).decode_handle(handle);
+        if self.ended_leases.has_handle(handle) || self.client.has_lease_ended(lease).await? {
+            return Ok(());
+        }
+        let message = format!(
+            "the lease is of another session, or of this one before its restart, and has not ended yet: \
+             lease={handle}"
+        );
+        Err(Error::new(ErrorKind::Unavailable, message))
     }
 
     /// Returns the caller's lease `handle`, or without one, the session's own.
     pub async fn choose_lease(&self, caller: &Caller, handle: Option<u64>) -> Result<WriteLease> {
         let lease = match handle {
-            Some(handle) => self.find_lease(caller, handle)?.lease.clone(),
+            Some(handle) => self.find_lease(caller, handle).await?.lease.clone(),
             None => self.get_lease().await?,
         };
         Ok(WriteLease { lease, handle })
@@ -273,6 +313,6 @@ fn describe_closing_lease(kind: ErrorKind, handle: u64) -> Error {
 }
 
 fn describe_ended_lease(handle: u64) -> Error {
-    let message = format!("the lease has ended or belongs to another session: lease={handle}");
+    let message = format!("the lease has ended or belongs to another credential: lease={handle}");
     Error::new(ErrorKind::Fenced, message)
 }

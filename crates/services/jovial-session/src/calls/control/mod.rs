@@ -5,7 +5,9 @@
 
 mod holds;
 mod lease;
+mod lease_handle;
 mod watch;
 mod writer;
 
 pub use self::lease::{CallerLease, WriteLease};
+pub use self::lease_handle::EndedHandles;

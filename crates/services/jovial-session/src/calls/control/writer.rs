@@ -35,7 +35,7 @@ impl Session {
         caller: &Caller,
         request: api::OpenWriterRequest,
     ) -> Result<api::OpenWriterResponse> {
-        let entry = self.find_lease(caller, request.lease)?;
+        let entry = self.find_lease(caller, request.lease).await?;
         let permit = self.write_state.take_units(caller, TARGET_OVERHEAD_BYTES)?;
         let source = self.resolve_current_collections(caller, &[&request.source]).await?.remove(0);
         let catalog_entry = self.client.get_catalog_entries(&[source.id()]).await?.remove(0);
@@ -64,7 +64,7 @@ impl Session {
         caller: &Caller,
         request: api::CloseWriterRequest,
     ) -> Result<api::CloseWriterResponse> {
-        if let Ok(entry) = self.find_lease(caller, request.lease) {
+        if let Some(entry) = self.leases.get_handle(caller, request.lease) {
             let mut writers = entry.writers.lock();
             let writer = writers.get(&request.source_id);
             if writer.is_some_and(|(writer, _)| writer.generation() == request.generation) {
@@ -101,7 +101,7 @@ impl Session {
         };
         let (mut batches, header, mut is_last) = receive_part().await?;
         let api::AppendRequest { lease: handle, source_id, generation, .. } = header;
-        let entry = self.find_lease(caller, handle)?;
+        let entry = self.find_lease(caller, handle).await?;
         let writer = find_writer(&entry.writers.lock(), api::WriterId { source_id, generation })?;
         let translate = |error| translate_closed(error, &entry.lease, handle);
         let (expected_upper, new_upper) =
@@ -130,8 +130,21 @@ impl Session {
             let result = append.compare_and_append(expected_upper, new_upper).await;
             result.map_err(|error| translate(error.into()))
         };
-        writer.track_append(expected_upper..new_upper, attempt).await?;
-        Ok(api::AppendResponse {})
+        match writer.track_append(expected_upper..new_upper, attempt).await {
+            // A caller takes the `conflict` of a repeat for the effect of its first attempt.
+            Err(error)
+                if error.kind == ErrorKind::Conflict
+                    && writer.is_passed_by_advance(expected_upper) =>
+            {
+                let message = format!(
+                    "an advance has passed the append, so no attempt of it has applied: \
+                     expected_upper={expected_upper}, current_upper={}",
+                    writer.upper()
+                );
+                Err(Error::new(ErrorKind::Compacted, message))
+            }
+            result => result.map(|()| api::AppendResponse {}),
+        }
     }
 
     pub async fn advance_sources(
@@ -140,7 +153,7 @@ impl Session {
         request: api::AdvanceSourcesRequest,
     ) -> Result<api::AdvanceSourcesResponse> {
         let (entry, writer_count) =
-            (self.find_lease(caller, request.lease)?, request.writers.len());
+            (self.find_lease(caller, request.lease).await?, request.writers.len());
         if writer_count > MAX_CHANGED_COLLECTIONS {
             return Err(Error::invalid(format!(
                 "too many write handles: writer_count={writer_count}, limit={MAX_CHANGED_COLLECTIONS}"
