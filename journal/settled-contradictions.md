@@ -27,7 +27,7 @@ It is narrowed only where it was never meant to cover the case, as for a fault b
 | `GetOutcome` is final | It can become `compacted`, or the opposite after a recovery | Text | A refusal is no other answer. The opposite needs an expired key, or an operator who accepts the loss of the key's partition |
 | In Python, every error but `IndeterminateError` means no commit | The repeat of a committed transaction can be `compacted` | Text | After an unanswered attempt the client asks for the outcome, and raises `IndeterminateError` if that is refused. The other case is an earlier transaction with the caller's own key |
 | Python retries `overloaded` until its timeout | A transaction above 1 MiB failed sooner | True up to 16 MiB | The client keeps that much to repeat it. A larger one would need unbounded memory |
-| The command's drop of a view's input is a `conflict` | With a tenant's credential it is forced | Open | A known issue, with `test_refuse_drop_of_view_input_with_credential_of_tenant`. That credential cannot read the definitions, and the catalog has no inputs. Refusing all its drops would break its programs |
+| The command's drop of a view's input is a `conflict` | With a tenant's credential it is forced | True for the tenant's own views, and open | That credential cannot read the definitions, so its drop is a `conflict` beside any view of the tenant. Another tenant's view is a known issue, with `test_refuse_drop_of_view_input_with_credential_of_tenant` |
 | `monitor` sees no rows, and `worker:C` writes no other cluster's views | The first read quoted keys, and the second wrote views without a record | True | `monitor` reads only the services' own tables, and a view's cause quotes no key. `worker:C` writes a source only if its record names `C` |
 | Every connection has mutual TLS or is on loopback | The replicator and the export of spans had neither | True, and text | The replicator refuses another host. The sentence is about Jovial's own ports. S3 and a collector get TLS unless the operator writes `http://`, which the example no longer does |
 | A table needs no history version, and a granted hold is readable | Not before a swap, and a session refused a source's held times after its drop | True, and text | Both are read with the history version, which the second caveat denied (`test_read_held_time_after_drop_of_source_only_with_its_history_version`). Without it, the name would have two answers |
