@@ -13,4 +13,4 @@
 - **No fix is possible** for a request without `issued_at` or an idempotency key that a proxy delays. Its bytes and its arrival are those of a new request, which must take effect.
   Requiring the fields would refuse every `curl` command and every caller of 0.6.0.
 - **Tests:** `test_truncate_no_later_table_after_pause_between_headers_and_body`, `test_keep_name_of_later_table_despite_late_rename`, `test_keep_repeated_swap_despite_late_swap`,
-  `test_refuse_creations_and_drop_of_savepoint_after_their_deadline`
+  `test_refuse_creations_and_drop_of_savepoint_after_their_deadline`. `test_keep_later_table_despite_delayed_request_without_issue_time` is expected to fail.

@@ -1,6 +1,7 @@
 """`tenant drop --wait` must end, leave no row or key, and spare other tenants (docs/tenants.md)."""
 
 import contextlib
+import http.client
 import json
 import signal
 import subprocess
@@ -261,6 +262,28 @@ def test_truncate_no_later_table_after_pause_between_headers_and_body(cluster):
         connection.send(body)
         reuse_dropped_name(cluster, "commit")
         session.send_signal(signal.SIGCONT)
+        connection.getresponse().read()
+    assert KEY in cluster.run_command("read", "acme/orders").text
+
+
+@pytest.mark.known_issue("a request without issued_at does not show its age", strict=False)
+def test_keep_later_table_despite_delayed_request_without_issue_time(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", "acme/orders")
+    link = Link(cluster)
+    proxy_address = link.add_proxy(SESSION_INDEX).rpartition("=")[2]
+    request = {"names": ["acme/orders"]}
+    if is_control:
+        request["issued_at"] = cluster.call_step("commit")["timestamp"]
+    link.is_open.clear()
+    with contextlib.closing(http.client.HTTPConnection(proxy_address)) as connection:
+        headers = {"grpc-timeout": "2S"}
+        connection.request("POST", "/v1/drop-collections", json.dumps(request), headers)
+        # The caller's deadline passes.
+        time.sleep(2)
+        reuse_dropped_name(cluster, "drop-collections")
+        link.is_open.set()
         connection.getresponse().read()
     assert KEY in cluster.run_command("read", "acme/orders").text
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 
 import jovial
 import pytest
@@ -139,3 +140,29 @@ def test_read_source_at_time_before_its_partition(cluster, is_control):
     open_source(cluster, source)(timestamp + 1)
     read = read_collection(cluster, source, timestamp)
     assert read.require_success(unless="history version").is_ok
+
+
+@pytest.mark.known_issue("the combined history version of several sources changes at a rename")
+def test_resume_listen_of_two_sources_after_rename(cluster, is_control):
+    def read_progress(name, **fields):
+        targets = [{"collection": it} for it in [name, *([] if is_control else ["acme/second"])]]
+        connection = cluster.connect_session()
+        cluster.cleanup_stack.callback(connection.close)
+        connection.request("POST", "/v1/listen", json.dumps({"targets": targets, **fields}))
+        messages = map(json.loads, connection.getresponse())
+        return next(it for it in messages if "upper" in it or "error" in it)
+
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    lease, new_upper = cluster.open_lease(), cluster.call_step("commit")["timestamp"] + 3600 * 10**6
+    for name in ["acme/first", "acme/second"]:
+        cluster.run_step("collection", "create", name, "--kind", "source", "--retention", "10m")
+        writer = cluster.call_step("open-writer", lease=lease, source=name)
+        expected_upper = writer.pop("upper")
+        cluster.call_step(
+            "append", lease=lease, expected_upper=expected_upper, new_upper=new_upper, **writer
+        )
+    first = read_progress("acme/first")
+    cluster.run_step("collection", "rename", "acme/first", "acme/renamed")
+    position = {"from_timestamp": first["upper"], "history_version": first["history_version"]}
+    assert "upper" in read_progress("acme/renamed", **position)
