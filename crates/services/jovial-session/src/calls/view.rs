@@ -36,7 +36,11 @@ impl Session {
         self.check_call_age(issued_at).await?;
         let (plan, workload) = self.select_plan(op, plan)?;
         // The end of the call stops this, so a change that runs late reads no later owner of a name.
-        let resolved = self.client.resolve_current_collections(&inputs).await?;
+        let resolved = match self.client.resolve_current_collections(&inputs).await {
+            // The creation reports this, after the faults of the request itself.
+            Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
         let input_ids = resolved.iter().map(|input| input.id()).collect();
         let specs = [ViewSpec { name, cluster, plan, inputs }];
         let lease = self.get_lease().await?;
