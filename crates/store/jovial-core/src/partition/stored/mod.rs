@@ -43,7 +43,6 @@ const DEFAULT_GAP_PROTECTION: FieldRule = FieldRule::Default(&[GapProtection::Ab
 /// This many holds take about 2 ms to encode.
 const MAX_INLINE_HOLD_COUNT: usize = 100_000;
 const ENCODED_HOLD_BYTES: usize = 7;
-const EMPTY_WRITE_METER: &[u8] = &[0; 4];
 const CURRENT_VERSION: u8 = ClusterVersion::LATEST.to_stored_version();
 
 /// The rules by which an entry is applied. Every replica must get the result that the first one
@@ -70,12 +69,8 @@ fn decode_entry(bytes: &[u8]) -> Option<Entry> {
 }
 
 fn decode_state(bytes: &[u8]) -> Option<Partition> {
-    let decode =
-        |bytes: &[u8]| decode_versioned::<version_1::Partition, _>(["StateV1", "State"], bytes);
-    // Early checkpoints of version 6 end before the write meter.
-    let decode_early =
-        || decode(&[bytes, EMPTY_WRITE_METER].concat()).filter(|_| bytes.first() == Some(&6));
-    let mut state: Partition = decode(bytes).or_else(decode_early)?;
+    let mut state: Partition =
+        decode_versioned::<version_1::Partition, _>(["StateV1", "State"], bytes)?;
     state.rebuild_index();
     Some(state)
 }

@@ -64,19 +64,15 @@ fn refuse_truncated_payloads_and_unknown_versions() {
     ];
     for (_, entry, state) in files.map(|file| parse_golden_steps(file).remove(0)) {
         let current = (Entry::decode(&entry).encode(), Partition::decode(&state).encode());
-        let early_state = current.1.strip_suffix(EMPTY_WRITE_METER).unwrap();
-        assert_eq!(Partition::decode(early_state).encode(), current.1);
-        let early_length = Some(early_state.len());
-        for (is_valid, payload, early_length) in [
-            (is_command_valid, entry, None),
-            (is_state_valid, state, None),
-            (is_command_valid, current.0, None),
-            (is_state_valid, current.1, early_length),
+        for (is_valid, payload) in [
+            (is_command_valid, entry),
+            (is_state_valid, state),
+            (is_command_valid, current.0),
+            (is_state_valid, current.1),
         ] {
             let is_valid = |payload: &Bytes| is_valid(jovial_types::GroupId(2), payload);
             assert!(is_valid(&payload));
-            let valid_lengths = (0..payload.len()).filter(|it| is_valid(&payload.slice(..*it)));
-            assert!(valid_lengths.eq(early_length));
+            assert!((0..payload.len()).all(|length| !is_valid(&payload.slice(..length))));
             assert!(!is_valid(&[&payload[..], &[0]].concat().into()));
             assert!(!is_valid(&[&[CURRENT_VERSION + 1], &payload[1..]].concat().into()));
         }
