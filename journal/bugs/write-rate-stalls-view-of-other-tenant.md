@@ -17,7 +17,9 @@
 - **Its regression,** which a tester of the workers found: a union that had outgrown the budget failed for good, since its restart needed the whole snapshot.
   A dataflow now sums its net output, and keeps waiting unless that fits. The test is `restart_no_dataflow_whose_snapshot_exceeds_the_budget`.
 - **A second regression,** from the same tester: the whole tenant was backlogged after the restart, even once that view was dropped, since the budget could not tell
-  its dataflows apart. They now carry their view's id. The tenant's other views go behind other tenants' in the queue, which therefore wait for one restart
-  at most. The test is `complete_batch_of_tenant_whose_restarted_dataflow_is_gone`.
+  its dataflows apart. They now carry their definition's id, and the tenant's other views go behind other tenants' in the queue.
+  The test is `complete_batch_of_tenant_whose_restarted_dataflow_is_gone`. A first version used the view's id, and another tester showed that a cancelled replacement then stalled the old definition.
+  **Cost:** the tenant's second view can now become first, and stall other tenants if it cannot restart.
 - **Open.** Delayed outputs keep their memory, so a batch that does not fit beside them still waits for their tenants' write rates. A fix must
-  discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`.
+  discard or spill outputs. The expected failure is `complete_batch_that_does_not_fit_beside_outputs_of_other_tenants`, and `pass_dataflow_whose_snapshot_exceeds_the_budget` for the other tenants.
+  Rows with negative counts cancel others in the estimate of a snapshot, since a union cannot tell them from retractions. Such a view restarts and fails: `restart_no_dataflow_whose_snapshot_has_negative_counts`.

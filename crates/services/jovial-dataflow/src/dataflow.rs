@@ -67,11 +67,17 @@ impl OperatorDataflow {
         }
     }
 
-    /// Distinguishes this dataflow and its restarts from its tenant's other views, which then do not
+    /// Distinguishes this dataflow and its restarts from its tenant's other definitions, which then do not
     /// wait with it after it has restarted for other tenants.
-    pub fn with_view_id(mut self, view_id: u64) -> Self {
+    pub fn with_view_id(mut self, view_id: u128) -> Self {
         self.memory.owner.view_id = view_id;
         self
+    }
+
+    /// Returns a function with which another thread ends this dataflow's waits for memory. The call
+    /// that waits then fails with `overloaded`, and the dataflow must be dropped.
+    pub fn create_canceller(&self) -> impl FnOnce() + Send + Sync + use<> {
+        self.memory.create_canceller()
     }
 
     /// Counts `byte_count` as state, for memory that the caller keeps as long as the dataflow. Call

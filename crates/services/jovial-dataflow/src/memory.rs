@@ -13,12 +13,13 @@
 //!
 //! A first dataflow can still find no room beside delayed outputs. If other tenants wait behind it, it
 //! restarts, and its view is backlogged until one of the larger of those outputs has been appended.
-//! Other tenants' dataflows pass its tenant's meanwhile, so that they wait for one restart at most.
+//! Other tenants' dataflows pass its tenant's meanwhile, so that they do not wait for each of its views in turn.
 //! One whose snapshot might not fit keeps waiting, since its restart would fail it.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use jovial_types::{Error, ErrorKind, Result};
@@ -73,7 +74,7 @@ struct Ledger {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Owner {
     tenant: Arc<str>,
-    pub view_id: u64,
+    pub view_id: u128,
 }
 
 #[derive(Default, PartialEq)]
@@ -192,6 +193,7 @@ pub(crate) struct MemoryAccount {
     checked_bytes: Cell<usize>,
     /// What the rows of all outputs so far would take in one batch, as its input and its output.
     snapshot_bytes: Cell<i64>,
+    is_cancelled: Arc<AtomicBool>,
     pub is_running: bool,
 }
 
@@ -213,7 +215,19 @@ impl MemoryAccount {
             usage,
             checked_bytes,
             snapshot_bytes,
+            is_cancelled: Arc::default(),
             is_running: false,
+        }
+    }
+
+    /// Returns a function that makes the present and all later waits of this account fail.
+    pub fn create_canceller(&self) -> impl FnOnce() + Send + Sync + use<> {
+        let (budget, is_cancelled) = (Arc::clone(&self.budget), Arc::clone(&self.is_cancelled));
+        move || {
+            // The lock orders this before a waiter's check, or after the start of its wait.
+            let _ledger = budget.ledger.lock();
+            is_cancelled.store(true, Ordering::Relaxed);
+            budget.released.notify_all();
         }
     }
 
@@ -263,6 +277,9 @@ impl MemoryAccount {
         let interval_limit = 2 + usage.state_bytes / REBUILD_BYTES_PER_INTERVAL;
         let (mut ledger, mut first_since) = (self.budget.ledger.lock(), None);
         loop {
+            if self.is_cancelled.load(Ordering::Relaxed) {
+                return Err(Error::new(ErrorKind::Overloaded, "the dataflow was cancelled"));
+            }
             if ledger.select_first_account(limit_bytes) {
                 self.budget.released.notify_all();
             }

@@ -456,11 +456,16 @@ fn pass_first_dataflow_that_waits_for_outputs_of_other_tenants() {
 }
 
 /// Returns whether a third tenant's batch has passed a dataflow that cannot restart, while that waits.
-fn run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget() -> bool {
+/// Its rows have the counts 1 and `other_count`.
+fn run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget(other_count: i64) -> bool {
     let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
     let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
     for timestamp in 0..20 {
-        insert_keys(&mut large, timestamp, 500 * timestamp..500 * (timestamp + 1));
+        for key in 500 * timestamp..500 * (timestamp + 1) {
+            let rows =
+                create_rows(&format!("{key:01000}"), "text", [1, other_count][key as usize % 2]);
+            large.insert_rows(0, Timestamp(timestamp), &rows);
+        }
         large.advance_to(Timestamp(timestamp + 1)).unwrap();
     }
     let (sender, outputs) = std::sync::mpsc::channel();
@@ -472,24 +477,31 @@ fn run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget() -> bool {
         large.check_insertions()
     });
     spawn_union(&budget, "quiet", 300, &sender);
-    // A restart would come after 2 s.
-    std::thread::sleep(Duration::from_secs(4));
-    let has_passed = outputs.try_recv().is_ok();
+    // A restart would come after 2 s, and the expected one may take longer on a busy machine.
+    let timeout = Duration::from_secs(if other_count < 0 { 60 } else { 4 });
+    let has_passed = outputs.recv_timeout(timeout).is_ok();
     drop(stalled_output);
-    large.join().unwrap().unwrap();
+    large.join().unwrap().expect("the dataflow has restarted");
     has_passed
 }
 
 #[test]
 fn restart_no_dataflow_whose_snapshot_exceeds_the_budget() {
-    run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget();
+    run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget(1);
+}
+
+/// A known issue: the estimate of a snapshot takes those rows for retractions.
+#[test]
+#[should_panic(expected = "the dataflow has restarted")]
+fn restart_no_dataflow_whose_snapshot_has_negative_counts() {
+    run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget(-1);
 }
 
 /// A known issue: only a restart lets other tenants pass the first dataflow.
 #[test]
 #[should_panic(expected = "a third tenant's batch waits")]
 fn pass_dataflow_whose_snapshot_exceeds_the_budget() {
-    let has_passed = run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget();
+    let has_passed = run_batch_behind_dataflow_whose_snapshot_exceeds_the_budget(1);
     assert!(has_passed, "a third tenant's batch waits");
 }
 
@@ -508,6 +520,24 @@ fn complete_batch_of_tenant_whose_restarted_dataflow_is_gone() {
     drop(outputs.recv_timeout(Duration::from_secs(60)).unwrap());
     spawn_union(&budget, "large", 300, &sender);
     outputs.recv_timeout(Duration::from_secs(60)).expect("the tenant is still backlogged");
+}
+
+#[test]
+fn end_wait_of_cancelled_dataflow() {
+    let (budget, timeout) = (Arc::new(MemoryBudget::new(BUDGET_BYTES)), Duration::from_secs(60));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    spawn_union(&budget, "throttled", 2500, &sender);
+    let _stalled_output = outputs.recv().unwrap();
+    let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
+    let cancel = large.create_canceller();
+    let (result_sender, results) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        insert_keys(&mut large, 0, 0..3000);
+        result_sender.send(large.check_insertions())
+    });
+    assert!(results.recv_timeout(Duration::from_millis(300)).is_err(), "the batch does not wait");
+    cancel();
+    assert_eq!(results.recv_timeout(timeout).unwrap().unwrap_err().kind, ErrorKind::Overloaded);
 }
 
 /// A known issue: an output keeps its memory for as long as its append waits.

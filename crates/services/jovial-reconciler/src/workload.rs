@@ -86,6 +86,12 @@ pub trait Dataflow {
     fn check_output(&self) -> Result<()> {
         Ok(())
     }
+
+    /// Returns a function that the worker calls, on another thread, once it no longer needs this
+    /// dataflow. One whose calls can block uses it to return early, and so to release its memory.
+    fn create_canceller(&self) -> Option<Box<dyn FnOnce() + Send + Sync>> {
+        None
+    }
 }
 
 /// The identity and the lease of a controller or a worker.

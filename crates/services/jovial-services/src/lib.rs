@@ -37,7 +37,7 @@ impl Workload for OperatorWorkload {
         let (tenant, _) = split_collection_name(&view.output.name)?;
         let mut dataflow =
             OperatorDataflow::with_tenant(view.plan.parse()?, view.inputs.len(), budget, tenant)
-                .with_view_id(view.output.id.0.into());
+                .with_view_id(u128::from(view.output.id.0) << 64 | u128::from(view.revision));
         dataflow.reserve_overhead(VIEW_OVERHEAD_BYTES)?;
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }
@@ -74,6 +74,10 @@ impl Dataflow for OperatorAdapter {
 
     fn check_output(&self) -> Result<()> {
         self.error.clone().map_or_else(|| self.dataflow.check_insertions(), Err)
+    }
+
+    fn create_canceller(&self) -> Option<Box<dyn FnOnce() + Send + Sync>> {
+        Some(Box::new(self.dataflow.create_canceller()))
     }
 }
 

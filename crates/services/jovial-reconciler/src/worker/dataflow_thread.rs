@@ -16,11 +16,20 @@ const PANIC_PREFIX: &str = "the dataflow panicked: ";
 const OMITTED_MESSAGE: &str =
     "its message may quote a row, so it is omitted unless `Workload::has_row_free_messages`";
 
-/// Dropping it ends the thread after the current batch.
+/// Dropping it cancels the dataflow, and ends the thread after the current batch.
 pub(super) struct DataflowThread {
     batches: mpsc::Sender<(ListenBatch, oneshot::Sender<Result<Updates>>)>,
     /// The highest timestamp of an input update whose output has not been returned.
     pending_timestamp: Option<Timestamp>,
+    canceller: Option<Box<dyn FnOnce() + Send + Sync>>,
+}
+
+impl Drop for DataflowThread {
+    fn drop(&mut self) {
+        if let Some(cancel) = self.canceller.take() {
+            cancel();
+        }
+    }
 }
 
 impl DataflowThread {
@@ -37,7 +46,7 @@ impl DataflowThread {
                 Ok(dataflow) => dataflow,
                 Err(error) => return drop(build_sender.send(Err(error))),
             };
-            let _ = build_sender.send(Ok(()));
+            let _ = build_sender.send(Ok(dataflow.create_canceller()));
             let (mut upper, is_row_free) = (Timestamp::MIN, builder.has_row_free_messages());
             while let Some((batch, reply)) = receiver.recv().await {
                 let has_advanced = batch.upper > std::mem::replace(&mut upper, batch.upper);
@@ -46,8 +55,8 @@ impl DataflowThread {
             }
         };
         workload.spawn_dataflow(Box::new(move || Box::pin(run()))).map_err(describe_failure)?;
-        build_result.await.map_err(describe_failure)??;
-        Ok(Self { batches, pending_timestamp: None })
+        let canceller = build_result.await.map_err(describe_failure)??;
+        Ok(Self { batches, pending_timestamp: None, canceller })
     }
 
     /// Returns `batch.upper` and the new output updates below it. Progress alone does not wake the
