@@ -1,12 +1,11 @@
-# The lock of a whole table failed conditional commits on other keys
+# The lock of a whole table failed and stalled commits on other keys
 
-- **Found by** a tester of the clients, in the fix that locks a table for a conditional commit beside a bulk load.
-- **Shows as** `conflict` for a fifth of the commits whose keys nobody had changed.
+- **Found by** a tester of the clients, in the first fix of [a conditional commit beside a bulk load](precondition-starves-beside-bulk-load.md), which locked its tables.
+- **Shows as** `conflict` for a fifth of the commits whose keys nobody had changed. Blind writes waited for 4 to 5 s, behind a distant commit with an idempotency key.
 - **Cause:** a write that has read a locked range is refused at once, since the lock's owner is about to change it. That does not follow for a whole table.
-- **Fix:** such a write waits for the lock, and is then checked exactly.
-  The same tester saw a distant keyed commit lock its tenant's whole table of keys, which stalled the other keyed commits for 5 s. That table is never locked whole.
-  A commit on several partitions still conflicts. It is aborted where another waits, and the tester saw plans on a whole table starve for 9 s without the conflict.
-- **Cost:** a write that does conflict learns of it only after that wait. The distant keyed commit can time out beside a bulk load, as in 0.6.0.
-- **Test:** `delay_conditional_write_behind_the_lock_of_a_whole_table`.
-- **Open, and new with that lock:** a distant keyed upsert locks its data table in vain, since it is the table of keys that cannot be checked. Other writes to it wait for up to 3.9 s, against 0.06 before.
-  The refusal does not name its table. The lock was kept, because without it a conditional commit beside a bulk load never finishes. Neither this nor the table of keys has a test.
+  And the refusal does not name the table that cannot be checked, so the commit locked tables in vain.
+- **Fix:** no commit locks a table for that reason any more. Behind the lock of a plan on a whole table, a write that has read only a part of it waits, and is then checked exactly.
+  After its second abort, it claims the keys that it has read too, so that a queue of locks cannot starve it.
+- **Failed:** letting every conditional write wait. A plan on the whole table then never had the conflict that makes it queue for the lock, and starved for 9 s.
+- **Cost:** a write that does conflict learns of it only after that wait. A library of 0.6.0 makes no such claim, and repeats until it finds the table unlocked.
+- **Tests:** `delay_conditional_write_behind_the_lock_of_a_whole_table` and `admit_conditional_writes_to_a_table_that_is_always_locked`.

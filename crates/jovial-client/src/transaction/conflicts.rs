@@ -2,9 +2,9 @@
 //!
 //! The store may refuse a condition that holds: it checks only recent writes, and the conditions that
 //! it gets may be wider than the caller's. The client checks the caller's exactly. If the refusals go
-//! on, it locks what causes them, for as long as its attempts take.
+//! on, it locks the keys that it replaces, for as long as its attempts take.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::Refusal;
@@ -15,22 +15,17 @@ use tokio::time::Instant;
 use super::Transaction;
 use super::locks::estimate_lock_duration;
 use super::reservation::ReserveOptions;
+use crate::Client;
 use crate::backoff::Backoff;
 use crate::transport::Failure;
-use crate::{Client, ReadTarget};
 
 /// The refused attempts after which a transaction locks the keys that it replaces.
 const CONFLICTS_BEFORE_RESERVING: u32 = 2;
-/// After this many attempts whose preconditions the store could not check, and this much time, a
-/// transaction locks their tables. A change of leader causes fewer.
-const UNCHECKED_BEFORE_RESERVING: (u32, Duration) = (3, Duration::from_secs(1));
 
 /// The refused attempts of one transaction.
 #[derive(Default)]
 pub(super) struct Conflicts {
     refusal_count: u32,
-    /// Those of them that were refused as `HistoryUnavailable`.
-    unchecked_count: u32,
     /// When the current attempt began, unless it is the first.
     attempt_started_at: Option<Instant>,
     max_attempt_duration: Duration,
@@ -62,7 +57,7 @@ impl Transaction {
             if self.conflicts.refusal_count > 1 {
                 backoff.wait_within(deadline, cause).await?;
             }
-            self.lock_contended_ranges(backoff.elapsed()).await?;
+            self.lock_contended_ranges().await?;
             if Instant::now() >= deadline {
                 return Err(Error::new(ErrorKind::Unavailable, format!("timed out: {cause}")));
             }
@@ -79,7 +74,6 @@ impl Transaction {
     async fn classify_failure(&mut self, failure: Failure) -> Result<&'static str> {
         match failure {
             Failure::Refused(Refusal::HistoryUnavailable) => {
-                self.conflicts.unchecked_count += 1;
                 Ok("the preconditions cannot be checked")
             }
             // The old rows may be all that has changed, and they are read again.
@@ -98,29 +92,17 @@ impl Transaction {
         }
     }
 
-    /// Replaces the reservation, if the refusals of the last `elapsed` call for locks.
-    async fn lock_contended_ranges(&mut self, elapsed: Duration) -> Result<()> {
-        let Conflicts { refusal_count, unchecked_count, max_attempt_duration, .. } = self.conflicts;
-        let (min_count, min_elapsed) = UNCHECKED_BEFORE_RESERVING;
+    /// Replaces the reservation, if the rows that the transaction replaces have caused several refusals.
+    async fn lock_contended_ranges(&mut self) -> Result<()> {
+        let Conflicts { refusal_count, max_attempt_duration, .. } = self.conflicts;
         let guards = self.keyed.guards();
-        let read = self.preconditions.iter().map(|(target, _)| target);
-        let targets = if unchecked_count >= min_count && elapsed >= min_elapsed {
-            // The store needs no history for a table that has had no write since the read.
-            let tables = BTreeSet::from_iter(read.chain(guards).map(|it| &it.collection));
-            // Every keyed commit of a tenant writes its table of keys, and would wait for that lock.
-            let tables = tables.into_iter().filter(|it| !it.name().ends_with("/_idempotency"));
-            Vec::from_iter(tables.map(ReadTarget::all))
-        } else if refusal_count >= CONFLICTS_BEFORE_RESERVING && !guards.is_empty() {
-            let locks_reads = self.conflicts.has_caller_locks || self.must_merge_preconditions();
-            let sent = self.list_sent_preconditions();
-            let read = sent.iter().map(|(target, _)| target).filter(|_| locks_reads);
-            Vec::from_iter(read.chain(guards).cloned())
-        } else {
-            return Ok(());
-        };
-        if targets.is_empty() {
+        if refusal_count < CONFLICTS_BEFORE_RESERVING || guards.is_empty() {
             return Ok(());
         }
+        let locks_reads = self.conflicts.has_caller_locks || self.must_merge_preconditions();
+        let sent = self.list_sent_preconditions();
+        let read = sent.iter().map(|(target, _)| target).filter(|_| locks_reads);
+        let targets = Vec::from_iter(read.chain(guards).cloned());
         // The new lock would wait for the previous one.
         let started_at = self.reservation.take().map(|it| it.started_at());
         let duration = estimate_lock_duration(max_attempt_duration);

@@ -221,6 +221,33 @@ async fn admit_writes_to_keys_that_are_always_locked() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn admit_conditional_writes_to_a_table_that_is_always_locked() {
+    let fixture = Fixture::start().await;
+    let [locked, other] = &fixture.create_separate_tables().await;
+    let mut owners = JoinSet::new();
+    let (sender, mut grants) = tokio::sync::mpsc::unbounded_channel();
+    for _ in 0..3 {
+        let (lease, sender) = (fixture.lease.clone(), sender.clone());
+        let targets = [ReadTarget::all(locked)];
+        owners.spawn(async move {
+            loop {
+                let mut reservation = lease.reserve(&targets).await.unwrap();
+                reservation.extend_turn(TIMEOUT).await;
+                let _ = sender.send(());
+                // Longer than a write waits at the leader.
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+        });
+    }
+    grants.recv().await;
+    for written in [other, locked] {
+        let mut transaction = plan_write(&fixture.lease, locked, locked).await;
+        transaction.write(written, KEY.as_bytes(), b"value", 1);
+        transaction.commit().await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn keep_lock_while_a_plan_blocks_its_runtime_for_longer_than_the_timeout() {
     let fixture = Fixture::start().await;

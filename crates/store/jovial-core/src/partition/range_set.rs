@@ -36,6 +36,10 @@ impl RangeSet {
         &remaining[..remaining.partition_point(|(other, _)| *other == table)]
     }
 
+    pub fn iter_ranges(&self, table: CollectionId) -> impl Iterator<Item = &KeyRange> {
+        self.get_ranges(table).iter().map(|(_, range)| range)
+    }
+
     pub fn iter_tables(&self) -> impl Iterator<Item = CollectionId> {
         self.0.chunk_by(|left, right| left.0 == right.0).map(|ranges| ranges[0].0)
     }

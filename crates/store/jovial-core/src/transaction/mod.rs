@@ -8,6 +8,7 @@ mod locks;
 mod recent_writes;
 mod recovery;
 mod votes;
+mod watched_ranges;
 
 pub use blocked_writers::BlockedWriters;
 pub use coordinator::{Coordinator, CoordinatorAction};

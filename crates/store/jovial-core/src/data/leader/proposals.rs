@@ -415,7 +415,7 @@ impl Proposals {
     /// Checks the preconditions against the applied writes and against every proposed one, of
     /// which `batch` has those in the same entry. The state machine checks the undecided ones.
     fn find_conflict(
-        &self,
+        &mut self,
         transaction: &Transaction,
         partition: &Partition,
         batch: &[Command],

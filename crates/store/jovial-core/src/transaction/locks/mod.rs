@@ -21,7 +21,7 @@ use jovial_proto::lock::{
     LockAction, MAX_LOCK_DURATION, MAX_LOCK_TIMEOUT, MIN_LOCK_TIMEOUT, WRITE_PRIORITY_LEAD,
     encode_lock_number,
 };
-use jovial_types::{CollectionId, LeaseId, NodeId, Timestamp};
+use jovial_types::{CollectionId, KeyRange, LeaseId, NodeId, Timestamp};
 
 use crate::partition::{RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -355,13 +355,11 @@ impl<R> LockTable<R> {
         let locks = self.held.iter().map(|entry| &entry.request);
         let blockers = locks
             .filter(|lock| own_id.is_none_or(|id| lock.id < id) && lock.is_written_by(transaction));
-        // The lock of a whole table does not tell which keys its owner will change. But a vote cannot
-        // wait, and only a conflict makes its caller queue for the lock.
-        let can_wait = transaction.participants.is_empty();
+        // The lock of a whole table does not tell which keys its owner will change.
         let is_read = |LockRequest { ranges, .. }: &LockRequest| {
             transaction.part.preconditions.iter().any(|read| {
                 ranges.overlaps_range(read.collection, &read.range)
-                    && !(can_wait && ranges.has_whole_table(read.collection))
+                    && (!ranges.has_whole_table(read.collection) || read.range == KeyRange::all())
             })
         };
         match blockers.map(is_read).max() {

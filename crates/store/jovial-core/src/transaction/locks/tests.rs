@@ -179,6 +179,8 @@ fn delay_conditional_write_behind_the_lock_of_a_whole_table() {
     write.part.preconditions.push(Precondition { collection: TABLE, range, read_timestamp });
     assert_eq!(table.check_write(&write), WriteVerdict::Wait);
     write.participants = vec![jovial_types::GroupId(2), jovial_types::GroupId(3)];
+    assert_eq!(table.check_write(&write), WriteVerdict::Wait);
+    write.part.preconditions[0].range = KeyRange::all();
     assert_eq!(table.check_write(&write), WriteVerdict::Conflict);
 }
 

@@ -1,0 +1,124 @@
+//! The time of the latest write to each key range whose precondition the leader could not check.
+//!
+//! After such a refusal the client checks the stored history, and sends the commit again with a later
+//! read timestamp. The writes of that round trip may again exceed what the leader keeps. So the leader
+//! compares each write with the refused ranges as it applies it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::time::Duration;
+
+use jovial_types::{CollectionId, KeyRange, Rows, Timestamp};
+
+use crate::partition::RangeSet;
+
+/// All ranges are removed this long after the latest refusal.
+const RETENTION: Duration = Duration::from_secs(10);
+/// Above this size, a refusal first removes the ranges of large tables, or else those of all.
+const MAX_BYTES: usize = 4 << 20;
+const LARGE_TABLE_BYTES: usize = MAX_BYTES / 64;
+const SEGMENT_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Debug, Default)]
+struct WatchedTable {
+    /// A segment reaches from its key to the next one. No applied write to it is above its timestamp.
+    /// `None` is not watched, like the keys before the first segment.
+    segments: BTreeMap<Box<[u8]>, Option<Timestamp>>,
+    /// The latest write that counts as every key.
+    staged_at: Timestamp,
+    byte_count: usize,
+}
+
+fn get_bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Included(&range.start), range.end.as_deref().map_or(Unbounded, Excluded))
+}
+
+impl WatchedTable {
+    fn get_segment(&self, key: &[u8]) -> Option<Timestamp> {
+        *self.segments.range::<[u8], _>((Unbounded, Included(key))).next_back()?.1
+    }
+
+    fn add_range(&mut self, range: &KeyRange, latest_write: Timestamp) {
+        for key in [&range.start].into_iter().chain(&range.end) {
+            if self.segments.insert(key[..].into(), self.get_segment(key)).is_none() {
+                self.byte_count += key.len() + SEGMENT_OVERHEAD_BYTES;
+            }
+        }
+        for (_, timestamp) in self.segments.range_mut::<[u8], _>(get_bounds(range)) {
+            timestamp.get_or_insert(latest_write);
+        }
+    }
+
+    fn record_write(&mut self, timestamp: Timestamp, rows: Option<&Rows>) {
+        let Some(rows) = rows else { return self.staged_at = self.staged_at.max(timestamp) };
+        for row in rows.iter() {
+            let mut segments = self.segments.range_mut::<[u8], _>((Unbounded, Included(row.key)));
+            if let Some((_, Some(latest))) = segments.next_back() {
+                *latest = timestamp.max(*latest);
+            }
+        }
+    }
+
+    fn is_unchanged(&self, range: &KeyRange, read_timestamp: Timestamp) -> bool {
+        let inner = self.segments.range::<[u8], _>(get_bounds(range)).map(|(_, it)| *it);
+        let mut segments = [self.get_segment(&range.start)].into_iter().chain(inner);
+        self.staged_at <= read_timestamp
+            && segments.all(|latest| latest.is_some_and(|it| it <= read_timestamp))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct WatchedRanges {
+    tables: BTreeMap<CollectionId, WatchedTable>,
+    byte_count: usize,
+    expires_at: Timestamp,
+}
+
+/// `BTreeMap::range` panics on a range that ends before it starts.
+fn iter_nonempty(ranges: &RangeSet, table: CollectionId) -> impl Iterator<Item = &KeyRange> {
+    ranges.iter_ranges(table).filter(|range| range.contains(&range.start))
+}
+
+impl WatchedRanges {
+    /// Watches `ranges`. No applied write is above `latest_write`.
+    pub fn add_ranges(&mut self, ranges: &RangeSet, latest_write: Timestamp) {
+        if self.byte_count > MAX_BYTES {
+            self.tables.retain(|_, table| table.byte_count < LARGE_TABLE_BYTES);
+            self.byte_count = self.tables.values().map(|table| table.byte_count).sum();
+            if self.byte_count > MAX_BYTES / 2 {
+                *self = Self::default();
+            }
+        }
+        self.expires_at = latest_write + RETENTION;
+        for id in ranges.iter_tables() {
+            let table = self.tables.entry(id).or_default();
+            self.byte_count -= table.byte_count;
+            iter_nonempty(ranges, id).for_each(|range| table.add_range(range, latest_write));
+            self.byte_count += table.byte_count;
+        }
+    }
+
+    /// `rows` of `None` count as every key.
+    pub fn record_write(&mut self, timestamp: Timestamp, table: CollectionId, rows: Option<&Rows>) {
+        if self.tables.is_empty() {
+            return;
+        }
+        if timestamp > self.expires_at {
+            *self = Self::default();
+        } else if let Some(table) = self.tables.get_mut(&table) {
+            table.record_write(timestamp, rows);
+        }
+    }
+
+    /// Returns true only if no applied write to the `ranges` of `table` is above `read_timestamp`.
+    pub fn is_unchanged(
+        &self,
+        ranges: &RangeSet,
+        table: CollectionId,
+        read_timestamp: Timestamp,
+    ) -> bool {
+        self.tables.get(&table).is_some_and(|watched| {
+            iter_nonempty(ranges, table).all(|range| watched.is_unchanged(range, read_timestamp))
+        })
+    }
+}
