@@ -118,6 +118,48 @@ def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
         assert commit.is_ok, commit
 
 
+def test_commit_distant_upsert_with_idempotency_key_beside_bulk_load(cluster, is_control):
+    start_store_with_tables(cluster)
+    cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=30)
+    submit_writes, diffs = cluster.start_commit_stream("--timeout", "60s"), itertools.cycle([1, -1])
+
+    def commit_upsert(key):
+        writes = [build_write(TABLE, key, op="upsert")]
+        return cluster.call_session("commit", writes=writes, idempotency_key=f"shop/{key}")
+
+    def load_rows():
+        # Only a table with a write since the read needs the leader's record.
+        rows, diff = [("shop/_idempotency", "z", "v")], next(diffs)
+        rows += [(OTHER_TABLE, f"z{it}", "v" * (1 if is_control else 10_000)) for it in range(60)]
+        submit_writes([build_write(*row, diff=diff) for row in rows])
+
+    wait_until("the table of keys", lambda: commit_upsert("first").is_ok)
+    cluster.repeat_in_background(load_rows, 0.05)
+    wait_until("a commit", cluster.count_stream_commits)
+    for key in "ab":
+        commit = commit_upsert(key)
+        assert commit.is_ok, commit
+
+
+def test_read_moving_tables_without_retention(cluster, is_control):
+    cluster.start_store()
+    cluster.run_step("config", "set", "balancer", "off")
+    cluster.start_session()
+    tables = [f"shop/t{index}" for index in range(900)]
+    cluster.run_step("collection", "create", *tables, "--retention", "1m" if is_control else "0s")
+    targets, reads = [{"collection": table} for table in tables], []
+    cluster.call_step("read", targets=targets)
+    partition = cluster.run_step("collection", "show", tables[0]).body["partition"]
+    for _ in range(4):
+        cluster.repeat_in_background(
+            lambda: reads.append(cluster.call_session("read", targets=targets)), 0.05
+        )
+    for target in [min(set(cluster.list_partitions()) - {partition}), partition]:
+        cluster.run_step("collection", "move", *tables, "--to", target, "--timeout", "60s")
+    assert [read for read in reads if read.error == "compacted"] == []
+    assert any(read.is_ok for read in reads)
+
+
 def test_serve_wide_calls_during_bulk_move(cluster, is_control):
     start_store_with_tables(cluster)
     cluster.run_step("config", "set", "balancer", "off")

@@ -30,7 +30,7 @@ use crate::{Client, Collection, HoldMode, ReadHold};
 
 /// How often a read picks a new timestamp because the previous one was compacted meanwhile.
 const MAX_TIMESTAMP_CHOICES: u32 = 3;
-/// A choice for tables that is compacted after this long does not count toward that limit.
+/// A choice for tables that is compacted after this long, or after a move, does not count toward that limit.
 const MIN_COMPACTION_DELAY: Duration = Duration::from_millis(500);
 /// How long a read waits for a source before it holds its targets. Sinces advance once a second.
 const MAX_UNHELD_WAIT: Duration = Duration::from_millis(500);
@@ -215,7 +215,7 @@ impl Client {
         options: QueryOptions,
     ) -> Result<Scan> {
         let deadline = self.get_deadline();
-        let mut choice_count = 1;
+        let (mut choice_count, mut placement) = (1, Vec::new());
         loop {
             let started_at = Instant::now();
             let scan = self.start_scan(targets, None, time, options, false, deadline);
@@ -226,7 +226,11 @@ impl Client {
                         && choice_count < MAX_TIMESTAMP_CHOICES =>
                 {
                     // A table's timestamp is compacted only because the read has waited, as for a move.
-                    let is_delayed = started_at.elapsed() >= MIN_COMPACTION_DELAY
+                    let current =
+                        Vec::from_iter(targets.iter().map(|it| it.collection.partition()));
+                    let previous = std::mem::replace(&mut placement, current);
+                    let has_moved = !previous.is_empty() && previous != placement;
+                    let is_delayed = (has_moved || started_at.elapsed() >= MIN_COMPACTION_DELAY)
                         && targets.iter().all(|it| it.collection.kind() == CollectionKind::Table);
                     choice_count += u32::from(!is_delayed);
                 }
@@ -473,12 +477,17 @@ impl Client {
         let timestamp = timestamp.max(after);
         collections().try_for_each(|it| it.check_name_since(timestamp))?;
         let _ = chosen_timestamp.set(timestamp);
-        let first_pages: Vec<_> =
-            unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
-        let first_pages = futures::future::try_join_all(first_pages).await?;
-        for (page, pagers) in first_pages {
-            chunks.extend(page);
-            unfinished.extend(pagers);
+        while !unstarted.is_empty() {
+            let fetch_page = |pager: Pager| pager.advance(self, timestamp, deadline);
+            let first_pages = Vec::from_iter(unstarted.drain(..).map(fetch_page));
+            for (page, pagers) in futures::future::try_join_all(first_pages).await? {
+                chunks.extend(page);
+                // A move splits a pager. Only until this returns can the read pick another timestamp.
+                for pager in pagers.into_iter().filter(|it| !it.is_complete_through(timestamp)) {
+                    if pager.has_more_pages() { &mut unfinished } else { &mut unstarted }
+                        .push(pager);
+                }
+            }
         }
         unfinished.retain(|pager| !pager.is_complete_through(timestamp));
         Ok((timestamp, chunks, unfinished))
