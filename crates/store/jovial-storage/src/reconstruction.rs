@@ -17,16 +17,18 @@ use crate::salvage::{RowReader, SalvagedRow};
 use crate::source::Source;
 use crate::update::{TimeBounds, Update, split_sum};
 
-/// Each row is compared with each candidate, so a copy has at most this many.
-const MAX_CANDIDATE_COUNT: usize = 256;
+/// Each row is compared with each candidate, so those of a copy have at most this many blocks.
+const MAX_BLOCK_COUNT: usize = 256;
 
 /// The diffs of one row in one copy, by timestamp.
 type RowSums<'a> = &'a [(Timestamp, i128)];
 
-/// The probable payload of a damaged block.
+/// The probable payloads of consecutive damaged blocks, between which no key is known to be a boundary.
 struct Candidate {
     source_index: usize,
-    block: DamagedBlock,
+    blocks: Vec<DamagedBlock>,
+    /// The sum of the sizes of their payloads.
+    expected_bytes: usize,
     /// The timestamps of the source. Those of a committed stage differ from the stored ones.
     bounds: TimeBounds,
     stored_bounds: TimeBounds,
@@ -44,7 +46,8 @@ fn consolidate_sums(sums: RowSums<'_>, since: Timestamp) -> BTreeMap<Timestamp, 
 
 impl Candidate {
     fn accepts_row(&self, row: Update<'_>) -> bool {
-        self.block.may_have_key(row.key) && self.payload.len() <= self.block.handle.length as usize
+        self.blocks[0].may_have_key(&self.blocks[self.blocks.len() - 1], row.key)
+            && self.payload.len() <= self.expected_bytes
     }
 
     /// Appends the updates of `row` that both `peers` have, and that `own` lacks.
@@ -115,15 +118,31 @@ fn scan_copy(
     sources: &[Source],
     on_progress: &mut impl FnMut(usize) -> Result<()>,
 ) -> Result<(RowReader, Vec<Candidate>)> {
-    let (mut sources, mut candidates) = (sources.to_vec(), Vec::new());
+    let (mut sources, mut candidates) = (sources.to_vec(), Vec::<Candidate>::new());
+    let mut block_count = 0;
     for (source_index, source) in sources.iter_mut().enumerate() {
         let Some((reader, stored_bounds)) = source.open_key_section() else { continue };
         for block in reader.list_damaged_blocks(on_progress)? {
             source.replace_block(block.handle, Bytes::new());
-            let (bounds, payload) = (source.bounds(), Vec::new());
-            candidates.push(Candidate { source_index, block, bounds, stored_bounds, payload });
+            block_count += 1;
+            if block_count > MAX_BLOCK_COUNT {
+                continue;
+            }
+            let previous = candidates.pop_if(|it| {
+                it.source_index == source_index && it.blocks[it.blocks.len() - 1].overlaps(&block)
+            });
+            let mut candidate = previous.unwrap_or_else(|| Candidate {
+                source_index,
+                blocks: Vec::new(),
+                expected_bytes: 0,
+                bounds: source.bounds(),
+                stored_bounds,
+                payload: Vec::new(),
+            });
+            candidate.expected_bytes += block.get_payload_bytes();
+            candidate.blocks.push(block);
+            candidates.push(candidate);
         }
-        candidates.truncate(MAX_CANDIDATE_COUNT);
     }
     Ok((RowReader::new(vec![sources]), candidates))
 }
@@ -209,9 +228,17 @@ fn pause_at_intervals(pause: impl Fn() -> Result<()>) -> impl FnMut(usize) -> Re
 }
 
 fn replace_confirmed_blocks(sources: &mut [Source], candidates: Vec<Candidate>) {
-    for Candidate { source_index, block, payload, .. } in candidates {
-        if block.matches_payload(&payload) {
-            sources[source_index].replace_block(block.handle, payload.into());
+    for Candidate { source_index, blocks, expected_bytes, payload, .. } in candidates {
+        let (payload, mut offset) = (Bytes::from(payload), 0);
+        for block in blocks {
+            // If the guess for one block has a wrong size, the later ones are found from the end.
+            let starts = [Some(offset), (payload.len() + offset).checked_sub(expected_bytes)];
+            let ranges = starts.into_iter().flatten().map(|it| it..it + block.get_payload_bytes());
+            let mut ranges = ranges.filter(|range| range.end <= payload.len());
+            if let Some(range) = ranges.find(|it| block.matches_payload(&payload[it.clone()])) {
+                sources[source_index].replace_block(block.handle, payload.slice(range));
+            }
+            offset += block.get_payload_bytes();
         }
     }
 }

@@ -147,8 +147,18 @@ pub(crate) struct DamagedBlock {
 }
 
 impl DamagedBlock {
-    pub fn may_have_key(&self, key: &[u8]) -> bool {
-        *self.min_key <= *key && self.max_key.as_deref().is_none_or(|max_key| key <= max_key)
+    /// Returns whether the blocks from this one through `last` may have `key`.
+    pub fn may_have_key(&self, last: &Self, key: &[u8]) -> bool {
+        *self.min_key <= *key && last.max_key.as_deref().is_none_or(|max_key| key <= max_key)
+    }
+
+    /// Returns whether this block and the later block `next` may have the same key.
+    pub fn overlaps(&self, next: &Self) -> bool {
+        self.may_have_key(self, &next.min_key)
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        (self.handle.length as usize).saturating_sub(PREFIX_BYTES)
     }
 
     /// Returns whether `payload` has the length in the index, and the checksum in the stored frame.

@@ -391,7 +391,11 @@ fn merge_copies_if_one_overlapping_block_has_kept_its_checksum() {
 
 /// Returns a corrupt engine with the keys 0 to 99, which has the copy of a peer that has missed those of
 /// `late_keys`. The engine has merged its files if `is_merged`.
-fn create_engine_with_earlier_copy(late_keys: std::ops::Range<u32>, is_merged: bool) -> TestEngine {
+fn create_engine_with_earlier_copy(
+    late_keys: std::ops::Range<u32>,
+    damaged_keys: &[u32],
+    is_merged: bool,
+) -> TestEngine {
     let [node, lagging] = [(); 2].map(|()| {
         let node = open_engine(SimulatedDisk::new());
         node.write_keys(0..late_keys.start, 10, 1);
@@ -406,7 +410,7 @@ fn create_engine_with_earlier_copy(late_keys: std::ops::Range<u32>, is_merged: b
         node.compact_all().unwrap();
         node.delete_obsolete_files();
     }
-    damage_key(&node, 50);
+    damaged_keys.iter().for_each(|key| damage_key(&node, *key));
     detect_damage(&node);
     assert!(!install_merged_copies(&node));
     send_damaged_copy(&lagging, &node).unwrap();
@@ -416,7 +420,16 @@ fn create_engine_with_earlier_copy(late_keys: std::ops::Range<u32>, is_merged: b
 #[test]
 fn reconstruct_a_block_from_an_earlier_checkpoint() {
     for is_merged in [false, true] {
-        let node = create_engine_with_earlier_copy(70..90, is_merged);
+        let node = create_engine_with_earlier_copy(70..90, &[50], is_merged);
+        assert!(install_merged_copies(&node), "is_merged={is_merged}");
+        assert_eq!((node.count_rows(15), node.count_rows(20)), (80, 100));
+    }
+}
+
+#[test]
+fn reconstruct_adjacent_blocks_from_an_earlier_checkpoint() {
+    for is_merged in [false, true] {
+        let node = create_engine_with_earlier_copy(70..90, &Vec::from_iter(30..55), is_merged);
         assert!(install_merged_copies(&node), "is_merged={is_merged}");
         assert_eq!((node.count_rows(15), node.count_rows(20)), (80, 100));
     }
@@ -425,7 +438,7 @@ fn reconstruct_a_block_from_an_earlier_checkpoint() {
 #[test]
 fn refuse_an_earlier_checkpoint_for_a_block_with_a_later_update() {
     for is_merged in [false, true] {
-        let node = create_engine_with_earlier_copy(50..51, is_merged);
+        let node = create_engine_with_earlier_copy(50..51, &[50], is_merged);
         assert!(!install_merged_copies(&node), "is_merged={is_merged}");
     }
 }
