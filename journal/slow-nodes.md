@@ -72,8 +72,9 @@ The last two rows are of a later commit than the first two.
 **A failed,** so the first cause is not the whole one. In the seeds with 4.5 and 4.8 s, the slow node's verdict came only at delays of 0.7 and 1.1 s, because a peer reported 250 ms.
 That peer was not identified. The previous slow node had been sent snapshots 4 s earlier.
 
-**B and C are in `experiments/overload/slow-node-verdict.patch`, and not in the product.** At 500 ms, a heartbeat ended each campaign of C's unit test at once, so the patch has 450 ms. With that it passes the unit tests of slow links,
-and has not run in the simulator. It needs the simulator's whole suite, in which `commit_beside_large_commits_while_one_node_has_low_bandwidth` should then stop failing.
+**B and C are in the product.** At 500 ms, a heartbeat ended each campaign of C's unit test at once, so the interval is 450 ms.
+`commit_beside_large_commits_while_one_node_has_low_bandwidth` was an expected failure, and now requires each of the seeds 0 to 99 to stay below 5 s.
+They add no message without a slow leader. Beside one, each lagging follower sends a pre-vote every 450 ms.
 
 **Failed:** counting a late tick for the time that it took, so that a starved node needs three polls for its verdict and not six. One freeze then sufficed, and the node that resumed got no leadership back.
 

@@ -227,21 +227,35 @@ async fn run_commits(router: &Arc<Router>, duration: Duration) -> Duration {
     join_all(commits).await.into_iter().max().unwrap()
 }
 
+/// Freezes each gateway in turn, with its zone if `is_zone`. Returns the longest latency of a commit.
+async fn measure_latency_beside_frozen_gateway(is_zone: bool) -> Duration {
+    let mut max_latency = Duration::ZERO;
+    for (seed, index) in (0..8).flat_map(|seed| (0..3).map(move |index| (seed, index))) {
+        let (gateways, router) = connect_to_prompt_nodes(seed).await;
+        let NodeId(frozen) = router.list_gateways()[index].node;
+        let is_frozen = |id: &u32| *id == frozen || is_zone && id % 3 == frozen % 3;
+        let nodes = (1..=NODE_COUNT).filter(is_frozen).map(NodeId);
+        gateways.freeze_nodes(nodes, Duration::from_secs(60));
+        max_latency = max_latency.max(run_commits(&router, Duration::from_secs(2)).await);
+        assert_eq!(gateways.dial_count.load(Ordering::Relaxed), 0, "seed={seed}, index={index}");
+    }
+    max_latency
+}
+
 #[tokio::test(start_paused = true)]
 async fn leave_frozen_node_or_zone_without_dial() {
-    for (seed, index) in (0..8).flat_map(|seed| (0..3).map(move |index| (seed, index))) {
-        // In a frozen zone, a call may first move to the other frozen gateway.
-        for (is_zone, max_latency_ms) in [(false, 70), (true, 100)] {
-            let (gateways, router) = connect_to_prompt_nodes(seed).await;
-            let NodeId(frozen) = router.list_gateways()[index].node;
-            let is_frozen = |id: &u32| *id == frozen || is_zone && id % 3 == frozen % 3;
-            let nodes = (1..=NODE_COUNT).filter(is_frozen).map(NodeId);
-            gateways.freeze_nodes(nodes, Duration::from_secs(60));
-            let latency = run_commits(&router, Duration::from_secs(2)).await;
-            assert!(latency.as_millis() < max_latency_ms, "seed={seed}, latency={latency:?}");
-            assert_eq!(gateways.dial_count.load(Ordering::Relaxed), 0);
-        }
+    for (is_zone, max_latency_ms) in [(false, 70), (true, 100)] {
+        let latency = measure_latency_beside_frozen_gateway(is_zone).await;
+        assert!(latency.as_millis() < max_latency_ms, "is_zone={is_zone}, latency={latency:?}");
     }
+}
+
+/// An open bug: a call may first move to the other gateway in the frozen zone.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a frozen zone took longer to leave than a frozen node")]
+async fn leave_frozen_zone_as_soon_as_frozen_node() {
+    let latency = measure_latency_beside_frozen_gateway(true).await;
+    assert!(latency.as_millis() < 70, "a frozen zone took longer to leave than a frozen node");
 }
 
 #[tokio::test(start_paused = true)]

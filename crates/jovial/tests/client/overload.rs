@@ -69,3 +69,23 @@ async fn send_no_refused_append_in_second_half_of_timeout() {
     }
     assert!(started_at.elapsed() < TIMEOUT / 2, "the refusal was late");
 }
+
+#[tokio::test]
+async fn refuse_no_read_of_source_that_falls_behind() {
+    let fixture = Fixture::start().await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let table = fixture.create_table("a/table").await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let timestamp = commit_key(&fixture.lease, &[&table], "key").await.unwrap();
+    let read = |_| fixture.read_keys(&source, ReadTime::At(timestamp));
+    let advance_source = async {
+        // These queue behind the waiting reads, so they end only if those return their credits.
+        for _ in 0..10 {
+            fixture.read_keys(&table, ReadTime::Latest).await.unwrap();
+        }
+        writer.compare_and_append(Timestamp::MIN, timestamp.next(), Vec::new()).await.unwrap();
+    };
+    let (results, ()) =
+        tokio::join!(futures::future::join_all((0..1000).map(read)), advance_source);
+    assert_eq!(results.into_iter().find_map(Result::err), None);
+}

@@ -151,9 +151,7 @@ fn assert_commits_on_slow_networks(max_wait_secs: u64, modify_scenario: fn(usize
 
 #[test]
 fn keep_promises_of_moves_on_slow_networks() {
-    // A move delays staged writes by up to 5 s, in addition to the 5 s that a fault may cost.
-    // See journal/bugs/move-delays-staged-commit.md.
-    assert_commits_on_slow_networks(10, |_, scenario| scenario.has_moves = true);
+    assert_commits_on_slow_networks(5, |_, scenario| scenario.has_moves = true);
 }
 
 #[test]
@@ -192,7 +190,7 @@ fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms() {
-    assert_commits_with_a_timeout_of_300_ms(40, Duration::from_millis(120));
+    assert_commits_with_a_timeout_of_300_ms(150, Duration::from_millis(120));
 }
 
 #[test]
@@ -216,6 +214,19 @@ fn commit_within_the_failover_limit_when_the_busiest_node_fails_and_returns() {
     }
 }
 
+/// An open bug: see `journal/slow-nodes.md`.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
+#[should_panic(expected = "a commit waited for longer than one election")]
+fn commit_within_the_failover_limit_beside_a_starved_node() {
+    let selection = Selection { profile: Some(Profile::Failover), fault: Some(Fault::SlowNode) };
+    let summary = run_modified_seed(0, selection, |it| it.zone_round_trip = Duration::ZERO);
+    let report = summary.failover.expect("the profile has a report");
+    let longest_ms = report.during_fault.longest_blind_commit.as_millis();
+    assert!(longest_ms < 1000, "the stall has grown: {report}");
+    assert!(longest_ms <= 100, "a commit waited for longer than one election: {report}");
+}
+
 #[test]
 fn keep_replicas_identical() {
     assert_covered(&run_seeds(Profile::Replica, None, 150), "snapshots");
@@ -229,11 +240,17 @@ fn converge_after_a_sole_damaged_copy_is_readable_again() {
         run_seed(seed, Selection { profile: None, fault: None });
     }
     // Any change of timing alters what a seed does. About 6% of these have a sole damaged copy.
+    [Fault::Isolate, Fault::Pause, Fault::StallSync, Fault::CutLink]
+        .into_iter()
+        .for_each(converge_after_five_sole_damaged_copies);
+}
+
+fn converge_after_five_sole_damaged_copies(fault: Fault) {
     let selection = Selection { profile: Some(Profile::Replica), fault: None };
     let summaries = (0..300).map(|seed| {
-        println!("seed={seed}, with a modified scenario");
+        println!("seed={seed}, fault={fault:?}, with a modified scenario");
         run_modified_seed(seed, selection, |scenario| {
-            scenario.faults = vec![Fault::CorruptData, Fault::WipeDisk, Fault::Isolate];
+            scenario.faults = vec![Fault::CorruptData, Fault::WipeDisk, fault];
             (scenario.node_count, scenario.log_memory_bytes) = (3, 4 << 10);
             scenario.fault_interval = Duration::from_millis(100);
             scenario.operation_interval = Duration::from_millis(10);

@@ -155,9 +155,14 @@ impl Leader {
             return false;
         }
         // A follower need not be caught up: this node's delay may be what keeps it behind.
-        let is_working = |it: &Progress| it.is_trusted() && it.is_active() && !it.is_corrupt;
-        let is_fast =
-            |node| self.followers.get(&node).is_some_and(is_working) && !node_state.is_slow(node);
+        let is_fast = |node| {
+            let is_working = |it: &Progress| {
+                it.is_trusted()
+                    && !it.is_corrupt
+                    && (it.is_active() || node_state.is_behind_chunks(node))
+            };
+            self.followers.get(&node).is_some_and(is_working) && !node_state.is_slow(node)
+        };
         let is_untried = |node: &NodeId| {
             is_fast(*node) && node_state.is_peer_healthy(*node) && !node_state.is_demoted(*node)
         };

@@ -39,6 +39,8 @@ struct Peer {
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
     has_narrow_links: bool,
+    /// The ticks since its latest message. Chunks do not count.
+    message_age_ticks: u32,
     /// As it has reported them.
     speed: Speed,
     quorum_delay: Option<Duration>,
@@ -180,6 +182,7 @@ impl NodeState {
             unreachable_ticks: 0,
             lagging_ticks: 0,
             has_narrow_links: false,
+            message_age_ticks: 0,
             speed: Speed::Normal,
             quorum_delay: None,
             first_echo_micros: None,
@@ -219,6 +222,12 @@ impl NodeState {
     /// Returns whether the messages of `node` arrive, even if it does not hear this node.
     pub fn is_heard(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| !peer.is_silent)
+    }
+
+    /// Returns whether only chunks arrive from `node`, so that its answers wait behind them in the network.
+    pub fn is_behind_chunks(&self, node: NodeId) -> bool {
+        let is_overdue = |peer: &Peer| peer.message_age_ticks >= MAX_TIMEOUT_TICKS;
+        self.is_heard(node) && self.peers.get(&node).is_some_and(is_overdue)
     }
 
     pub fn is_peer_healthy(&self, node: NodeId) -> bool {
@@ -316,6 +325,7 @@ impl NodeState {
         (peer.is_silent, peer.is_healthy) = (false, message.health != Health::Unhealthy);
         (peer.disk_level, peer.has_narrow_links) =
             (message.disk_level, message.health == Health::NarrowLinks);
+        peer.message_age_ticks = 0;
         if message.health == Health::Loading {
             peer.healthy_ticks = 0;
         }
@@ -509,6 +519,7 @@ impl NodeState {
         let now = self.clock.running_time();
         // No keepalive would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
+            peer.message_age_ticks = peer.message_age_ticks.saturating_add(1);
             peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
             peer.saturated_ticks = peer.saturated_ticks.map(|ticks| ticks.saturating_sub(1));
             let is_good = peer.is_healthy && peer.is_reachable();

@@ -17,7 +17,7 @@ use super::message::{
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
 use super::raft_core::{Corruption, RaftCore};
-use super::timing::{MAX_TIMEOUT, MAX_VOTE_TIMEOUT, TICK};
+use super::timing::{MAX_TIMEOUT, MAX_VOTE_TIMEOUT, SLOW_LEADER_CAMPAIGN_TICKS, TICK};
 use crate::storage::DiskLevel;
 
 pub enum Role {
@@ -195,6 +195,14 @@ impl Raft {
                 true => reconcile_placement(leader, &mut self.core, node_state),
                 false => self.resign(),
             }
+        } else if let Some(leader) = self.get_leader()
+            && self.core.lagging_ticks.is_multiple_of(SLOW_LEADER_CAMPAIGN_TICKS)
+            && self.core.is_voter()
+            && node_state.is_slow(leader)
+            && !node_state.is_demoted(self.core.node)
+        {
+            // A slow leader that gets no answers from this replica cannot tell that a quorum is faster.
+            self.suspect_leader(leader, node_state);
         }
     }
 

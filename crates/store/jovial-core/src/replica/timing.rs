@@ -49,6 +49,9 @@ pub const CONGESTION_TICKS: u32 = 3;
 pub const MAX_ROUND_TRIP_HEARTBEATS: usize = 10;
 /// The interval between the heartbeats of a group's leader.
 pub const HEARTBEAT_TICKS: u32 = 2;
+/// The interval at which a follower that lags behind a slow leader campaigns. It is no multiple of
+/// `HEARTBEAT_TICKS`, or a heartbeat could end each campaign at once.
+pub const SLOW_LEADER_CAMPAIGN_TICKS: u32 = 9;
 /// A sync that takes this long makes the node unhealthy.
 pub const SYNC_STALL_TICKS: u32 = 10;
 /// A node must be healthy for this long before it gets back the leaderships that it is preferred for.

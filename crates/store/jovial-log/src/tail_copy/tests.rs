@@ -185,6 +185,20 @@ fn stay_unverified_after_any_tear_of_record_and_copy() {
     assert_eq!(dropped_count, 24);
 }
 
+/// An open bug: the disk then has the same bytes as in `detect_damage_to_record_and_copy`. See
+/// `journal/write-ahead-log.md`.
+#[test]
+#[should_panic(expected = "an unacknowledged record made the node stale")]
+fn stay_unverified_after_tear_with_garbage_in_record_and_copy() {
+    let mut fixture = Fixture::new();
+    let (watermark, step) = (fixture.get_watermark_path(), &fixture.build_steps()[1]);
+    let torn = edit_image(&step.new, &step.segment, |it| it[step.record.clone()].fill(0xa5));
+    let torn = edit_image(&torn, &watermark, |it| it[SECTOR_BYTES..2 * SECTOR_BYTES].fill(0xa5));
+    let (trust, entry_count) = fixture.reboot(&torn);
+    assert_eq!(entry_count, step.entry_count - 1);
+    assert_eq!(trust, Trust::Unverified, "an unacknowledged record made the node stale");
+}
+
 #[test]
 fn detect_damage_to_record_and_copy() {
     let mut fixture = Fixture::new();

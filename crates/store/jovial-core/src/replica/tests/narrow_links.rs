@@ -162,3 +162,13 @@ fn let_each_node_lead_once_if_all_links_are_narrow() {
     assert!(network.run_writers(70_000, 1, 300_000) >= 20);
     assert_eq!(network.count_elections(), 2);
 }
+
+/// An open bug: a node cannot tell that its peers' links are as narrow as its own. See
+/// `journal/link-priorities.md`.
+#[test]
+#[should_panic(expected = "a second election gained nothing")]
+fn change_leader_once_if_all_links_are_narrow() {
+    let mut network = Network::start(&[1, 2, 3], |_, _| 100_000);
+    assert!(network.run_writers(70_000, 1, 300_000) >= 20);
+    assert_eq!(network.count_elections(), 1, "a second election gained nothing");
+}

@@ -126,6 +126,22 @@ fn replace_slow_leader_that_hears_only_one_follower() {
 }
 
 #[test]
+fn replace_leader_that_becomes_slow_long_after_it_last_heard_one_follower() {
+    for silent_node in [2, 3] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        cluster.run_filtered(3000, |from, to, _| (from, to) != (silent_node, 1));
+        assert_eq!(cluster.find_leader(), Some(1));
+        let mut slow = SlowNode::start(&mut cluster, 1, 0);
+        for step in 0..2500 {
+            cluster.network.retain(|(from, to, _)| (*from, *to) != (silent_node, 1));
+            slow.delay_millis = (step / 5).min(100);
+            slow.run_for(&mut cluster, 1);
+        }
+        assert!(matches!(cluster.find_leader(), Some(2 | 3)), "silent_node={silent_node}");
+    }
+}
+
+#[test]
 fn elect_as_soon_as_one_follower_hears_the_resignation() {
     for informed_node in [2, 3] {
         let mut cluster = Cluster::start(&[1, 2, 3]);
