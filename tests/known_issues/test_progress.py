@@ -61,7 +61,7 @@ def test_commit_slow_upsert_beside_inserts(cluster, is_control):
 
     cluster.repeat_in_background(insert_row, 0.05)
     line = format_line([build_write(TABLE, key, "new", op="upsert") for key in keys])
-    options = ("--timeout", "60s", *add_proxies(Link(cluster, delay_secs=0.2)))
+    options = ("--timeout", "20s", *add_proxies(Link(cluster, delay_secs=0.2)))
     commit = cluster.run_command("commit", *options, stdin_text=line)
     assert commit.is_ok, commit
 
@@ -99,7 +99,7 @@ def test_end_truncation_by_its_timeout(cluster, is_control):
 
 def test_commit_plan_beside_bulk_load_of_other_keys(cluster, is_control):
     start_store_with_tables(cluster)
-    cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=60)
+    cluster.start_session(*add_proxies(Link(cluster, delay_secs=0.2)), timeout_secs=15)
     submit_writes, diffs = cluster.start_commit_stream("--timeout", "60s"), itertools.cycle([1, -1])
 
     def load_rows():
