@@ -10,6 +10,6 @@
   an idempotency key nor a credential that cannot lock the table. It is removed.
 - **Not chosen.** A larger budget at the leader only moves the limit, and delays other tenants. A budget for each table would not help a commit to the loaded table.
   Trusting a lock on the keys instead of the check would make safety depend on locks, which a change of leader loses.
-- **Cost,** counted. Until 10 s after a partition's last such refusal, its leader makes one search in a tree for each row that is written to a watched table.
+- **Cost,** counted. Until 60 s after a partition's last such refusal, its leader makes one search in a tree for each row that is written to a watched table.
   The ranges take about 4 MiB at most, and one request's. Without a refusal, a write costs one test for an empty map. No message or format changes.
 - **Tests.** `check_second_attempt_beside_any_load`, `pass_no_read_of_a_changed_range` and `test_commit_plan_beside_bulk_load_of_other_keys`.

@@ -7,5 +7,6 @@
 - **Fix:** no commit locks a table for that reason any more. Behind the lock of a plan on a whole table, a write that has read only a part of it waits, and is then checked exactly.
   After its second abort, it claims the keys that it has read too, so that a queue of locks cannot starve it.
 - **Failed:** letting every conditional write wait. A plan on the whole table then never had the conflict that makes it queue for the lock, and starved for 9 s.
+  Without the claim, another tester saw a tenth of the upserts on one partition time out beside plans of 2 s.
 - **Cost:** a write that does conflict learns of it only after that wait. A library of 0.6.0 makes no such claim, and repeats until it finds the table unlocked.
 - **Tests:** `delay_conditional_write_behind_the_lock_of_a_whole_table` and `admit_conditional_writes_to_a_table_that_is_always_locked`.

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::time::Duration;
 
+use jovial_proto::lock::MAX_LOCK_DURATION;
 use jovial_types::{CollectionId, KeyRange, Rows, Timestamp};
 
 use crate::partition::RangeSet;
 
-/// All ranges are removed this long after the latest refusal.
-const RETENTION: Duration = Duration::from_secs(10);
+/// All ranges are removed this long after the latest refusal. The next attempt may wait for a lock.
+const RETENTION: Duration = MAX_LOCK_DURATION;
 /// Above this size, a refusal first removes the ranges of large tables, or else those of all.
 const MAX_BYTES: usize = 4 << 20;
 const LARGE_TABLE_BYTES: usize = MAX_BYTES / 64;
