@@ -1,7 +1,7 @@
 # Tests that release 0.6.0 loosened or deleted
 
 Release 0.6.0 replaced several mechanisms, and changed fault tests along with them. A model that wrote none of those changes compared each test
-before and after its commit, and with today's code. The verdicts come from reading, unless they give the result of a run. The simulator was not run.
+before and after its commit, and with today's code. The verdicts come from reading, unless they give the result of a run.
 
 ## Restored
 
@@ -10,25 +10,27 @@ before and after its commit, and with today's code. The verdicts come from readi
 | `check_reads_under_faults` | It went from 60 to 90 seeds, with the same minimum of 50,000 reads and 200 generations (`8926bed2`). That hides a shortfall: the first 60 seeds have only 41,880 reads, and with hubs 36,518 reads and 182 generations. The probable cause is that commit's wait after a restart without a marker | All 90 seeds, and 40 more without markers. Those without markers must reach the old minimum by themselves, and the 30 with markers half of it |
 | `keep_the_order_through_a_restart_with_clocks_an_hour_behind` | It reboots the nodes, and so accepts the documented wait of 11 s (`a961050b`, `f2d3a25d`). It kept its 22 s from the first stamp to the release, but nothing tested the plain restart with those clocks | `stamp_without_a_wait_after_a_restart_with_markers_and_clocks_an_hour_behind` has the old steps and limits, and allows 2 s for the first stamp |
 | `spread_a_hot_tenant_only_when_its_load_lasts` | Two hot partitions after 25 s instead of four, and the balance only after 60 s (`a7fe90f4`) | Three after 25 s, and the balance after 30 and 60 s. Four would fail: the balancer now stops at three, which bring the busiest node to 1.2 times the mean |
+| `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` | As an expected failure it searched 150 seeds, and as a test it ran 40 (`0e8cb54a`, `20478e66`) | All 150 |
+| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which accepted a stall of any length | [The stall is fixed](slow-nodes.md). `commit_beside_large_commits_while_one_node_has_low_bandwidth` allows 5 s in the old seeds 0 to 7, and in 92 more |
+| `converge_after_a_sole_damaged_copy_is_readable_again` | Its search (`5a6db832`) omitted pauses, stalled syncs and cut links, with which [5 of 1,625 seeds once made no progress](bugs/only-current-replica-is-damaged.md) | With each of the three, seeds run until five have reached the case |
+| `keep_promises_of_moves_on_slow_networks` | It allowed 10 s, not 5, since before 0.6.0 | 5 s. [The delay of staged commits](bugs/move-delays-staged-commit.md) is shorter, but still possible |
+| `test_commit_slow_upsert_beside_inserts`, `test_commit_plan_beside_bulk_load_of_other_keys` | Timeouts of 60 s | 20 s and 15 s again |
 
-Three scenarios of earlier bugs had lost their tests. All three pass:
+Four scenarios of earlier bugs had lost their tests. All four pass:
 
 | Scenario | Test |
 |---|---|
 | [A raised write rate shortens the debt of an idle tenant](bugs/raised-write-rate-ignores-idle-time.md) | `apply_raised_write_rate_while_tenant_is_idle`, which fails without that fix |
 | [Another node's charge arrives after the rate was raised](bugs/raised-write-rate-keeps-debt.md) | `pay_charge_that_arrives_after_a_raise_at_the_raised_write_rate` |
 | [A leader's round trip rises beside large writes](bugs/large-writes-hide-slow-leader.md) | `replace_leader_whose_round_trip_rises_beside_large_writes` |
+| [Many reads wait for a source that falls behind](bugs/overload-ends-in-timeouts.md) | `refuse_no_read_of_source_that_falls_behind` |
 
 ## Still loose
 
 | Test | What changed | What restores it |
 |---|---|---|
-| `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` | As an expected failure it searched 150 seeds. It passes with 40 (`0e8cb54a`, `20478e66`), so the fix is unproven on the other 110 | 150 seeds |
-| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which accepts a stall of any length and stops at the first | A fix of the stall, which is a known issue. Until then, seeds 0 to 7 with large commits, which neither test runs, and an upper limit in the expected failure |
-| `converge_after_a_sole_damaged_copy_is_readable_again` | Its search for the case (`5a6db832`) omits pauses, stalled syncs and cut links, with which [5 of 1,625 seeds make no progress](bugs/only-current-replica-is-damaged.md). The simulator repairs the copy itself | Those faults, after a diagnosis. No expected failure shows them |
-| `keep_promises_of_moves_on_slow_networks` | It allows 10 s, not 5, since before 0.6.0 | A fix of [the delay of staged commits](bugs/move-delays-staged-commit.md), a known issue, and then 5 s |
-| `let_each_node_lead_once_if_all_links_are_narrow` | Two elections instead of one (`9616c771`). The old test was right, and the product gave that up for [fewer stalls](link-priorities.md) | A rule that tells one narrow node from a narrow network. The count is still exact, so a flapping leader fails the test |
-| `leave_frozen_node_or_zone_without_dial` | 100 ms for a frozen zone, not 70 (`ac10be01`). The old test was unseeded, and passed only if a call's first move left the zone. The new one has 48 cases, not 3 | A client that moves a call to another zone first, and then 70 ms |
+| `let_each_node_lead_once_if_all_links_are_narrow` | Two elections instead of one (`9616c771`). The old test was right, and the product gave that up for [fewer stalls](link-priorities.md) | A rule that tells one narrow node from a narrow network. The old form is the expected failure `change_leader_once_if_all_links_are_narrow` |
+| `leave_frozen_node_or_zone_without_dial` | 100 ms for a frozen zone, not 70 (`ac10be01`). The old test was unseeded, and passed only if a call's first move left the zone. The new one has 48 cases, not 3 | A client that moves a call to another zone first, and then 70 ms. That limit is the expected failure `leave_frozen_zone_as_soon_as_frozen_node` |
 | Planted bugs | Eight of 97 are left to a unit test, where two of 54 were. `open-stream-before-decision` moved after 1,500 seeds had missed it (`a2bb1981`). CI checks only that their expressions exist, and the last recorded full run is that of the 54 | A full run, and workloads that reach the eight |
 | Nine model checks at larger bounds | They are `#[ignore]`, and CI does not run them | A run for each release: see [models](../docs/models.md) |
 | The promise check | It counts a backup's uncovered intervals without a limit, and its streams retract only acknowledged rows. See [its entry](promise-check.md) | A check that each refused timestamp has a documented cause, and an audit that accepts rows which cancel within one timestamp |
@@ -72,7 +74,6 @@ These scenarios have no test left:
 
 | Scenario | Bug |
 |---|---|
-| Many reads wait for a source that falls behind, and none is refused for load. Nothing tests that such a read returns its credit. In one run through a session, all of 1,000 reads succeeded after waits of up to 20 s, and reads of a table beside them took at most 13 ms | [overload-ends-in-timeouts](bugs/overload-ends-in-timeouts.md) |
 | A forwarded read of a large reply beside a narrow link ends in time. Only the route has a test, as before | [narrow-link-fails-reads](bugs/narrow-link-fails-reads.md) |
 | A dropped source's future time, after a downgrade and a change of leader. The test of the new rule has no failover | [unlogged-downgrade-hides-held-time](bugs/unlogged-downgrade-hides-held-time.md) |
 | A source is dropped before the backup, or its tenant is not restored, and a new cluster reuses its name. The test of the new rule restores or re-creates a saved name | [backup-omits-dropped-source](bugs/backup-omits-dropped-source.md), [partial-restore-forgets-ahead-intervals](bugs/partial-restore-forgets-ahead-intervals.md) |

@@ -1,5 +1,6 @@
 //! Fixed seeds. A failure names its seed; `docs/simulation.md` shows how to replay it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use jovial_sim::{Fault, Profile, Scenario, Selection, Summary, run_modified_seed, run_seed};
@@ -163,7 +164,7 @@ fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
 fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Duration) {
     let selection =
         Selection { profile: Some(Profile::SingleFault), fault: Some(Fault::SlowNetwork) };
-    let measure_longest_wait = move |seed| {
+    let measure_longest_wait = |seed| {
         let summary = run_modified_seed(seed, selection, |scenario| {
             scenario.call_timeout = Duration::from_millis(300);
             scenario.max_link_delay = max_link_delay;
@@ -171,13 +172,18 @@ fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Dura
         });
         summary.longest_commit_wait
     };
-    // A seed takes several seconds, so five run at a time.
-    for seeds in Vec::from_iter(0..seed_count).chunks(5) {
-        let start_run = |&seed| (seed, std::thread::spawn(move || measure_longest_wait(seed)));
-        for (seed, run) in Vec::from_iter(seeds.iter().map(start_run)) {
-            assert!(run.join().unwrap().as_secs() < 5, "a commit waited for 5 s: seed={seed}");
+    // A seed takes several seconds, so each core runs one at a time.
+    let next_seed = AtomicU64::new(0);
+    let run_seeds = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|seed| *seed < seed_count) {
+            let wait = measure_longest_wait(seed);
+            println!("seed={seed}, longest_commit_wait={wait:?}");
+            assert!(wait.as_secs() < 5, "a commit waited for 5 s: seed={seed}");
         }
-    }
+    };
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_seeds)));
 }
 
 #[test]
