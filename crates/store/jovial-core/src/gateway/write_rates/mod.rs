@@ -28,6 +28,8 @@ const BURST: Duration = Duration::from_secs(1);
 const CHARGE_DELAY: Duration = Duration::from_millis(100);
 /// A transaction is answered before its decision is applied. Its coordinator expects the debits this soon.
 const DECISION_DELAY: Duration = Duration::from_millis(300);
+/// The longest retry-after that a client takes for a passing overload, and not for a quota.
+const PENDING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The maintenance of keys has this multiple of the write rate. It writes a key up to three more times.
 const KEY_MAINTENANCE_RATE_FACTOR: f64 = 5.0;
 /// Twice the longest interval between a session's rounds of maintenance.
@@ -217,9 +219,13 @@ impl WriteRates {
                 let message =
                     format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
                 // A pending write may have no effect, like the resend of a refused attempt, so it adds at most `BURST`.
+                // If it is the only cause, the refusal is one that clients repeat by themselves.
                 let pending_secs = account.pending_bytes[purpose as usize] / account.rate;
                 let pending = Duration::try_from_secs_f64(pending_secs).unwrap_or_default();
-                let max_delay = delay.saturating_sub(pending).saturating_add(BURST);
+                let max_delay = match delay.checked_sub(pending) {
+                    Some(debt_delay) => debt_delay.saturating_add(BURST),
+                    None => PENDING_RETRY_DELAY,
+                };
                 return Err(Error::overloaded(message, delay.min(max_delay)));
             }
         }

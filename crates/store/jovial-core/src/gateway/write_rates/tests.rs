@@ -142,7 +142,7 @@ fn ask_for_an_early_retry_while_the_excess_is_only_pending() {
     };
     let mut node = Node::new(10);
     assert!(node.admit_write(NOW, (create_caller(1), false), 1000));
-    assert_eq!(get_retry_after(&mut node), Some(BURST));
+    assert_eq!(get_retry_after(&mut node), Some(PENDING_RETRY_DELAY));
     node.rates.release_rows(NOW, create_caller(1), false);
     assert!(node.write_bytes(NOW, 1000));
     assert_eq!(get_retry_after(&mut node), Some(Duration::from_secs(99)));
