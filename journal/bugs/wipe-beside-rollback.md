@@ -13,8 +13,9 @@ across reboots stay undetectable. They are the state after a power loss, and ref
 
 **Cost.** A lost disk together with a reboot of another voter waits for `jovial recover vouch`, which loses nothing if the
 rebooted disks are intact. To keep that rare, a stale replica counts as unverified as soon as its rejoin entry is committed, so a
-power loss during a long rebuild still needs no operator. It takes that entry as its vote floor. The model shows that a fixed
-membership does not need the floor; it keeps a removed voter from winning with the empty replica after a vouch.
+power loss during a long rebuild still needs no operator. It takes that entry as its vote floor. That keeps a removed voter from
+winning with the empty replica after a vouch. The model at first lacked the floor, which three voters do not need. With five voters and two wipes it then
+elects a second leader of one term, through the two empty replicas. That check is ignored in CI, so this showed only at the release of 0.7.0.
 
 **Tests.** `elect_no_leader_from_a_wiped_and_a_rolled_back_disk`, `survive_a_power_loss_while_a_wiped_disk_catches_up`, and the
 scenario `WIPE_AND_ROLLBACK` of the model. The simulator overlaps the two faults, and vouches where a reboot has stopped a group.

@@ -27,6 +27,7 @@ enum Rule {
     AddressIncarnation,
     CommitRejoinEntry,
     /// A voter that has lost entries and knows the last one votes for no log without it, not even its own.
+    /// A stale voter that learns of the commit of its rejoin entry takes that for its last one.
     KeepVoteFloor,
 }
 
@@ -183,8 +184,13 @@ impl Group {
         let node = &mut self.nodes[index];
         match rejoin_index {
             Some(rejoin_index) if rejoin_index <= progress.matched => node.trust = Trust::Trusted,
-            Some(_) => node.trust = node.trust.min(Trust::Unverified),
-            None => {}
+            Some(rejoin_index) if node.trust == Trust::Stale => {
+                if rules.has(KeepVoteFloor) {
+                    node.vote_floor = node.vote_floor.max((Some(node.term), rejoin_index));
+                }
+                node.trust = Trust::Unverified;
+            }
+            _ => {}
         }
         if std::mem::take(&mut progress.is_earlier_incarnation) && rules.has(ResetProgress) {
             progress = Progress::default();
