@@ -46,7 +46,7 @@ The three changes of the second row were not measured apart. They cut the four w
 A follower at first protected a slow leader against a candidate on probation, which cost the two remaining seeds 2 s. It now suffices that one of the two has not been demoted.
 The 100 seeds were not repeated with that.
 
-Two stalls remain.
+Two stalls remained.
 
 | Fault | Seeds | Cause |
 |---|---|---|
@@ -71,6 +71,8 @@ The last two rows are of a later commit than the first two.
 
 **A failed,** so the first cause is not the whole one. In the seeds with 4.5 and 4.8 s, the slow node's verdict came only at delays of 0.7 and 1.1 s, because a peer reported 250 ms.
 That peer was not identified. The previous slow node had been sent snapshots 4 s earlier.
+On a later commit with B and C, one of the 40 seeds exceeds 3 s, with 3.48. Its trace shows the first cause alone: the recovered node's average falls from 4 s to 150 ms in 2.7 s, and the verdict waits for that.
+`replace_leader_that_becomes_slow_just_after_a_follower_has_recovered` is its expected failure. Ignoring the reports of demoted nodes was not tried.
 
 **B and C are in the product.** At 500 ms, a heartbeat ended each campaign of C's unit test at once, so the interval is 450 ms.
 `commit_beside_large_commits_while_one_node_has_low_bandwidth` was an expected failure, and now requires each of the seeds 0 to 99 to stay below 5 s.

@@ -111,6 +111,22 @@ fn replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin() {
     assert!(matches!(cluster.find_leader(), Some(2 | 3)));
 }
 
+/// An open bug: a node reports its former delay for 3 s after it has recovered. See `journal/slow-nodes.md`.
+#[test]
+#[should_panic(expected = "the slow leader was not replaced: previous_delay_millis=2000")]
+fn replace_leader_that_becomes_slow_just_after_a_follower_has_recovered() {
+    for previous_delay_millis in [0, 2000] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        SlowNode::start(&mut cluster, 2, previous_delay_millis).run_for(&mut cluster, 8000);
+        assert_eq!(cluster.find_leader(), Some(1));
+        SlowNode::start(&mut cluster, 1, 100).run_for(&mut cluster, 1000);
+        assert!(
+            matches!(cluster.find_leader(), Some(2 | 3)),
+            "the slow leader was not replaced: previous_delay_millis={previous_delay_millis}"
+        );
+    }
+}
+
 #[test]
 fn replace_slow_leader_that_hears_only_one_follower() {
     for silent_node in [2, 3] {
