@@ -8,5 +8,5 @@
   After its second abort, it claims the keys that it has read too, so that a queue of locks cannot starve it.
 - **Failed:** letting every conditional write wait. A plan on the whole table then never had the conflict that makes it queue for the lock, and starved for 9 s.
   Without the claim, another tester saw a tenth of the upserts on one partition time out beside plans of 2 s.
-- **Cost:** a write that does conflict learns of it only after that wait. A library of 0.6.0 makes no such claim, and repeats until it finds the table unlocked.
+- **Cost:** a write that does conflict learns of it only after that wait. A client of 0.6.0 makes no such claim and would starve, so until the finalization such a write conflicts, as in 0.6.0.
 - **Tests:** `delay_conditional_write_behind_the_lock_of_a_whole_table` and `admit_conditional_writes_to_a_table_that_is_always_locked`.

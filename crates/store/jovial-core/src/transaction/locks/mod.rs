@@ -150,6 +150,8 @@ pub struct LockTable<R> {
     check_expiry_at: Option<Monotonic>,
     may_release_writes: bool,
     may_grant: bool,
+    /// Before cluster version 7, a client may claim no key that it has read, and queue only after a conflict.
+    pub has_earlier_clients: bool,
 }
 
 impl<R> Default for LockTable<R> {
@@ -162,6 +164,7 @@ impl<R> Default for LockTable<R> {
             check_expiry_at: None,
             may_release_writes: false,
             may_grant: false,
+            has_earlier_clients: false,
         }
     }
 }
@@ -359,7 +362,9 @@ impl<R> LockTable<R> {
         let is_read = |LockRequest { ranges, .. }: &LockRequest| {
             transaction.part.preconditions.iter().any(|read| {
                 ranges.overlaps_range(read.collection, &read.range)
-                    && (!ranges.has_whole_table(read.collection) || read.range == KeyRange::all())
+                    && (!ranges.has_whole_table(read.collection)
+                        || read.range == KeyRange::all()
+                        || self.has_earlier_clients)
             })
         };
         match blockers.map(is_read).max() {

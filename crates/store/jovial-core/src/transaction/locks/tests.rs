@@ -180,6 +180,9 @@ fn delay_conditional_write_behind_the_lock_of_a_whole_table() {
     assert_eq!(table.check_write(&write), WriteVerdict::Wait);
     write.participants = vec![jovial_types::GroupId(2), jovial_types::GroupId(3)];
     assert_eq!(table.check_write(&write), WriteVerdict::Wait);
+    table.has_earlier_clients = true;
+    assert_eq!(table.check_write(&write), WriteVerdict::Conflict);
+    table.has_earlier_clients = false;
     write.part.preconditions[0].range = KeyRange::all();
     assert_eq!(table.check_write(&write), WriteVerdict::Conflict);
 }
