@@ -8,5 +8,7 @@
   calls are `Fenced` at once, and the lease has ended when its writes are settled.
 - **Not chosen:** Only counting from the last renewal that was sent. That doubles the time to 30 s, and a dead session's holds go after 20 s.
 - **Cost:** Counted: one or two more calls when a session fails. If no session answers, Python gives up after up to 30 s instead of 15 s.
+- **Regression,** which a tester found: Python trusted the success of any other session, which proves nothing if either is of 0.6.0. It now requires the lease's id in the response.
 - **Limit:** Without any response, no client can know when its last renewal arrived. Python then assumes that it was not delayed.
-- **Tests:** `test_refuse_late_append_after_end_of_lease_whose_responses_are_lost`, `end_lease_of_former_name_only_once_its_writes_are_settled`
+- **Tests:** `test_refuse_late_append_after_end_of_lease_whose_responses_are_lost`, `test_refuse_late_append_after_close_that_earlier_release_confirms`,
+  `end_lease_of_former_name_only_once_its_writes_are_settled`

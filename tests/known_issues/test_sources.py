@@ -142,8 +142,11 @@ def test_read_source_at_time_before_its_partition(cluster, is_control):
     assert read.require_success(unless="history version").is_ok
 
 
-@pytest.mark.known_issue("the combined history version of several sources changes at a rename")
-def test_resume_listen_of_two_sources_after_rename(cluster, is_control):
+RENAME_ISSUE = pytest.mark.known_issue("a combined history version has the former name version")
+
+
+@pytest.mark.parametrize("was_renamed", [False, pytest.param(True, marks=RENAME_ISSUE)])
+def test_resume_listen_of_two_sources_after_rename(cluster, is_control, was_renamed):
     def read_progress(name, **fields):
         targets = [{"collection": it} for it in [name, *([] if is_control else ["acme/second"])]]
         connection = cluster.connect_session()
@@ -162,7 +165,10 @@ def test_resume_listen_of_two_sources_after_rename(cluster, is_control):
         cluster.call_step(
             "append", lease=lease, expected_upper=expected_upper, new_upper=new_upper, **writer
         )
-    first = read_progress("acme/first")
-    cluster.run_step("collection", "rename", "acme/first", "acme/renamed")
+    name = "acme/first"
+    if was_renamed:
+        cluster.run_step("collection", "rename", name, name := "acme/earlier")
+    first = read_progress(name)
+    cluster.run_step("collection", "rename", name, "acme/renamed")
     position = {"from_timestamp": first["upper"], "history_version": first["history_version"]}
     assert "upper" in read_progress("acme/renamed", **position)

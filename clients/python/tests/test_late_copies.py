@@ -480,3 +480,21 @@ def test_refuse_late_append_after_end_of_lease_whose_responses_are_lost(
     assert lease.wait_until_ended(60)
     network.deliver_copies(random.Random(0), len(network.copies))
     assert client.describe_collection(source).upper == 0
+
+
+def test_refuse_late_append_after_close_that_earlier_release_confirms(
+    network: Network, client: jovial.Client, source: str
+) -> None:
+    """A session of release 0.6.0 answers `CloseLease` for a lease that it does not know."""
+    lease = client.open_lease("writer")
+    writer = lease.open_writer(source)
+    faults: dict[type, str] = {control.AppendRequest: "request"}
+    faults[control.CloseLeaseRequest] = "request"
+    network.choose_fault = lambda it: faults.pop(type(it), None)
+    with pytest.raises(jovial.IndeterminateError):
+        writer.append([("key", "", 0, 1)], 1)
+    (other,) = (it for it in client._connection.list_sessions() if it is not lease._route.session)
+    with mock.patch.object(other, "call", return_value=control.CloseLeaseResponse()):
+        lease.close()
+    network.deliver_copies(random.Random(0), len(network.copies))
+    assert client.describe_collection(source).upper == 0

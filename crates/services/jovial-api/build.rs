@@ -72,6 +72,7 @@ const OMITTED_DEFAULT_FIELDS: &[&str] = &[
     "jovial.v1.Precondition.absent",
     "jovial.v1.CommitRequest.is_continued",
     "jovial.v1.CommitRequest.key_created_at",
+    "jovial.v1.CloseLeaseResponse.ended_lease_id",
     "jovial.v1.Savepoint.advance_id",
     "jovial.v1.AdvanceSavepointRequest.advance_id",
 ];

@@ -147,11 +147,14 @@ class LeaseRoute(Route):
         if not (timeout := min(timeout, self._get_remaining_secs())):
             return True
         try:
-            session.call(request, control.CloseLeaseResponse, timeout, is_repeatable=False)
+            response = session.call(
+                request, control.CloseLeaseResponse, timeout, is_repeatable=False
+            )
         except JovialError as error:
             is_final = not isinstance(error, TRANSIENT_ERRORS) and not self.connection.is_closed
             return is_final and session is self.session
-        return True
+        # If either session is of release 0.6.0, the other has not looked this lease up.
+        return session is self.session or response.ended_lease_id == self.grant.lease_id
 
     def renew_lease(self) -> None:
         """Closes the lease if it has ended, or if its session cannot serve it."""

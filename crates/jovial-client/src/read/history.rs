@@ -77,15 +77,21 @@ impl Collection {
 
     /// Returns the one version that stands for those of `collections`: the exclusive or over the
     /// distinct collections that have one. For a single collection, that is its own. Among several, the
-    /// version of a renamed one is mixed with its name version, so that a swap changes the result. A table
-    /// under a name that no other collection has had cannot be confused with one, and is not mixed.
+    /// version of a renamed one is mixed with its name version, so that a swap changes the result.
     pub fn combine_history_versions<'a>(
         collections: impl IntoIterator<Item = &'a Self>,
     ) -> Option<u64> {
+        Self::combine_versions(collections, |_| true)
+    }
+
+    /// Only the name versions of the collections for which `is_mixed` is true count.
+    fn combine_versions<'a>(
+        collections: impl IntoIterator<Item = &'a Self>,
+        is_mixed: impl Fn(&Self) -> bool,
+    ) -> Option<u64> {
         let versions = collections.into_iter().filter_map(|it| {
-            let name = it.resolved_name();
-            let is_mixed = it.kind() == CollectionKind::Source || name.is_reused();
-            Some((it.id(), (it.history_version()?, if is_mixed { name.version() } else { 0 })))
+            let name_version = if is_mixed(it) { it.resolved_name().version() } else { 0 };
+            Some((it.id(), (it.history_version()?, name_version)))
         });
         let versions = BTreeMap::from_iter(versions);
         let mix_name = |&(version, name_version): &(u64, u64)| match name_version {
@@ -415,7 +421,12 @@ impl Client {
         } else {
             self.fetch_versioned_handles(&covered).await?
         };
-        if Collection::combine_history_versions(&versioned).is_some_and(|it| it != combined) {
+        // A rename to a name that no other collection has had confuses none, so a version from before passes.
+        let before_renames =
+            Collection::combine_versions(&versioned, |it| it.resolved_name().is_reused());
+        if Collection::combine_history_versions(&versioned).is_some_and(|it| it != combined)
+            && before_renames != Some(combined)
+        {
             let message = format!(
                 "the history version is not that of these collections together, so one may have been \
                  created again, restored or recovered: history_version={combined}, first_collection={}",

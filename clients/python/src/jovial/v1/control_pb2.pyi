@@ -50,8 +50,10 @@ class CloseLeaseRequest(_message.Message):
     def __init__(self, lease: _Optional[int] = ...) -> None: ...
 
 class CloseLeaseResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("ended_lease_id",)
+    ENDED_LEASE_ID_FIELD_NUMBER: _ClassVar[int]
+    ended_lease_id: int
+    def __init__(self, ended_lease_id: _Optional[int] = ...) -> None: ...
 
 class CampaignRequest(_message.Message):
     __slots__ = ("lease", "role")

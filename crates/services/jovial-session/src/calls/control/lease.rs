@@ -12,7 +12,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use jovial_api as api;
-use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Result};
+use jovial_client::{
+    Error, ErrorKind, Lease, LeaseId, LeaseOptions, LeaseState, OwnerKind, Result,
+};
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 use tokio::task::JoinHandle;
@@ -163,10 +165,10 @@ impl Session {
             }
             self.ended_leases.insert_handle(request.lease);
             self.leases.remove_handle(caller, request.lease);
-        } else {
-            self.check_unknown_lease_ended(caller, request.lease).await?;
+            return Ok(api::CloseLeaseResponse::default());
         }
-        Ok(api::CloseLeaseResponse {})
+        let lease = self.check_unknown_lease_ended(caller, request.lease).await?;
+        Ok(api::CloseLeaseResponse { ended_lease_id: lease.0 })
     }
 
     /// Closes the leases whose handles have expired, and removes the handles of ended leases.
@@ -266,10 +268,11 @@ impl Session {
     }
 
     /// Fails with `unavailable` unless the lease of `handle`, which this session does not keep, has ended.
-    async fn check_unknown_lease_ended(&self, caller: &Caller, handle: u64) -> Result<()> {
+    /// Returns its id.
+    async fn check_unknown_lease_ended(&self, caller: &Caller, handle: u64) -> Result<LeaseId> {
         let lease = HandleCodec::new(self.client.get_cluster_id(), caller).decode_handle(handle);
         if self.ended_leases.has_handle(handle) || self.client.has_lease_ended(lease).await? {
-            return Ok(());
+            return Ok(lease);
         }
         let message = format!(
             "the lease is of another session, or of this one before its restart, and has not ended yet: \
