@@ -8,6 +8,6 @@
 - **Cost:** One more round trip for an append that overlaps an advance, and it now always loses that race.
 - **gRPC and HTTP:** A session cannot hold an advance back for an append that has not reached it. But its write handle knows what has raised the upper, so it answers
   `compacted` instead of `conflict` if only advances have passed the append. It cannot tell a repeat from a first attempt, so a first attempt that loses a race with
-  an advance gets that error too, also in Python 0.6.0. Those are the programs that could lose an append.
+  an advance gets that error too, also in Python 0.6.0. Those are the programs that could lose an append. The rule begins at the finalization, so that they can be upgraded after the sessions.
 - **Not chosen:** Answering an applied repeat with success. The session cannot tell it from a second append of the same rows, and existing callers would still misread the `conflict`.
 - **Tests:** `complete_unanswered_advance_before_append`, `test_report_late_advance_that_passes_lost_append`

@@ -136,6 +136,22 @@ def test_refuse_plain_offset_of_dropped_source_over_http(cluster, client):
         assert cluster.call_session(call_name, **request, history_versions=versions).is_ok
 
 
+def test_rename_and_drop_refused_table_through_session(cluster):
+    def call_with_issue_time(call_name, **request):
+        """A call that a loaded machine delays for over 1 s waits for the partition."""
+        issued_at = cluster.call_step("commit")["timestamp"]
+        return cluster.call_session(call_name, **request, issued_at=issued_at).is_ok
+
+    cluster.start_store()
+    cluster.run_step("collection", "create", TABLE)
+    replace_machines(cluster, [1, 2])
+    cluster.run_step("recover", "quorum", "--accept-risk", "--trust-clocks")
+    cluster.start_session()
+    rename = {"name": TABLE, "new_name": "shop/damaged"}
+    assert poll_until(lambda: call_with_issue_time("rename-collection", **rename), 60)
+    assert cluster.call_session("drop-collections", names=["shop/damaged"], force=True).is_ok
+
+
 def test_restore_above_timestamps_of_forced_recovery(cluster, is_control):
     cluster.start_store()
     cluster.run_step("collection", "create", TABLE)

@@ -58,3 +58,33 @@ def test_keep_one_savepoint_of_backup_after_roll_back(cluster, is_control, selec
     # Only the names of this release have a dot.
     wait_until("the savepoint of 0.6.0", lambda: any("." not in it for it in list_savepoints()))
     assert poll_until(lambda: len(list_savepoints()) == 1, 2), list_savepoints()
+
+
+def test_accept_calls_of_earlier_clients_before_finalization(cluster, select_release):
+    def call_as_earlier_client():
+        """Returns the errors of an append that an advance has passed, and of two plain offsets."""
+        calls = {
+            "append": {"lease": lease, "expected_upper": 0, "new_upper": 1, **writer},
+            "downgrade-holds": {"lease": lease, "sinces": {source: (offset := next(offsets))}},
+            "advance-savepoint": {"name": source, "timestamp": offset},
+        }
+        return [cluster.call_session(name, **request).error for name, request in calls.items()]
+
+    source, offsets = "acme/events", iter([4, 5])
+    create = ("collection", "create", source, "--kind", "source", "--retention", "1h")
+    for arguments in [create, ("collection", "drop", source), create]:
+        cluster.run_step(*arguments)
+    select_release(is_previous=False)
+    cluster.kill_nodes([0])
+    cluster.start_node(0)
+    cluster.start_session()
+    lease = cluster.open_lease()
+    writer = cluster.call_step("open-writer", lease=lease, source=source)
+    del writer["upper"]
+    cluster.call_step("advance-sources", lease=lease, writers=[writer], new_upper=9)
+    held = cluster.call_step("add-holds", lease=lease, sinces={source: 0}, at_least=True)
+    start = {"timestamp": 3, "history_versions": held["history_versions"]}
+    cluster.call_step("create-savepoint", name=source, collections=[source], ttl_ms=10**6, **start)
+    assert call_as_earlier_client() == ["conflict", None, None]
+    cluster.run_step("upgrade", "finalize")
+    assert call_as_earlier_client() == ["compacted"] * 3

@@ -12,7 +12,9 @@ use jovial_proto::control::{
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Refusal, Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
-use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
+use jovial_types::{
+    ClusterVersion, CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result,
+};
 
 use crate::backoff::Backoff;
 use crate::catalog::Selection;
@@ -51,6 +53,13 @@ impl Client {
     pub async fn get_topology(&self) -> Result<Topology> {
         self.router().refresh_topology(self.timeout().min(NODE_TIMEOUT)).await?;
         Ok(Topology::clone(&self.router().get_topology()))
+    }
+
+    /// Returns whether the cluster has `version` or a later one. Asks a node unless that is known already.
+    #[doc(hidden)]
+    pub async fn has_cluster_version(&self, version: ClusterVersion) -> Result<bool> {
+        Ok(self.router().get_topology().get_cluster_version() >= version
+            || self.get_topology().await?.get_cluster_version() >= version)
     }
 
     /// Returns the id of the cluster that this client is bound to.

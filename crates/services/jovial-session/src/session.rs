@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jovial_client::{
-    Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result, Timestamp,
+    Client, ClusterVersion, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result,
+    Timestamp,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -132,6 +133,12 @@ impl Session {
     pub fn is_ready(&self) -> bool {
         let is_active = |lease: &Lease| lease.state() == LeaseState::Active;
         !self.shutdown.is_cancelled() && self.lease.borrow().as_ref().is_some_and(is_active)
+    }
+
+    /// Returns whether callers may still use sessions of release 0.6.0 too, so that they cannot follow a
+    /// rule which those contradict.
+    pub async fn may_have_earlier_sessions(&self) -> Result<bool> {
+        Ok(!self.client.has_cluster_version(ClusterVersion::V7).await?)
     }
 
     pub async fn get_lease(&self) -> Result<Lease> {

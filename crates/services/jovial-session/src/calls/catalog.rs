@@ -19,7 +19,7 @@ use crate::session::{Session, translate_fenced};
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
 
-/// A drop that is this recent waits for as long for the check of its issue time, and then goes on without.
+/// A call that is this recent waits for as long for the check of its issue time, and then goes on without.
 const MAX_UNCHECKED_AGE: Duration = Duration::from_secs(1);
 
 impl Session {
@@ -70,7 +70,7 @@ impl Session {
         };
         check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
         let permit = self.take_name_memory(caller, &request.names)?;
-        let collections = self.resolve_current_collections(caller, &request.names).await?;
+        let collections = self.resolve_through_catalog(caller, &request.names).await?;
         self.check_issue_time(&collections, request.issued_at).await?;
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let (client, owner) = (self.client.clone(), caller.clone());
@@ -84,8 +84,30 @@ impl Session {
         Ok(api::DropCollectionsResponse { views })
     }
 
+    /// Like [`Self::resolve_current_collections`], but needs no partition if the cached names are current.
+    async fn resolve_through_catalog(
+        &self,
+        caller: &Caller,
+        names: &[String],
+    ) -> Result<Vec<Collection>> {
+        caller.authorize_collections(names)?;
+        let collections = self.client.resolve_collections(names).await?;
+        let ids = Vec::from_iter(collections.iter().map(Collection::id));
+        let entries = self.client.get_catalog_entries(&ids).await?;
+        let is_current = collections.iter().zip(entries).all(|(collection, entry)| {
+            entry.is_some_and(|it| {
+                !it.is_dropped && it.get_name_version() == collection.get_name_version()
+            })
+        });
+        if is_current {
+            Ok(collections)
+        } else {
+            self.client.resolve_current_collections(names).await
+        }
+    }
+
     /// Fails with `conflict` if one of `collections` has got its name after `issued_at`. A recent call passes
-    /// if a partition does not answer, since a drop must also work on one that refuses a collection.
+    /// if a partition does not answer, since a drop or a rename must also work on one that refuses a collection.
     pub(super) async fn check_issue_time(
         &self,
         collections: &[Collection],
@@ -93,7 +115,7 @@ impl Session {
     ) -> Result<()> {
         let Some(timestamp) = issued_at.map(Timestamp) else { return Ok(()) };
         let is_recent = self.client.get_timestamp().await? <= timestamp + MAX_UNCHECKED_AGE;
-        let check = self.check_named_before(collections, issued_at);
+        let check = self.check_named_before(collections, timestamp);
         if !is_recent {
             return check.await;
         }
@@ -107,9 +129,8 @@ impl Session {
     async fn check_named_before(
         &self,
         collections: &[Collection],
-        issued_at: Option<u64>,
+        issued_at: Timestamp,
     ) -> Result<()> {
-        let Some(issued_at) = issued_at.map(Timestamp) else { return Ok(()) };
         let descriptions = self.client.describe_collections(collections).await?;
         for (collection, description) in collections.iter().zip(descriptions) {
             let named_at = description.created_at.max(collection.get_name_since().previous());
@@ -151,7 +172,7 @@ impl Session {
         let _permit = self.take_name_memory(caller, &names)?;
         let rename = retry_stale_names(|| async {
             let collection = self.client.resolve_collection(&names[0]).await?;
-            self.check_named_before(std::slice::from_ref(&collection), request.issued_at).await?;
+            self.check_issue_time(std::slice::from_ref(&collection), request.issued_at).await?;
             self.client.rename_collection(&collection, &names[1]).await
         });
         rename.await.map(|()| api::RenameCollectionResponse {})
@@ -167,7 +188,7 @@ impl Session {
         let _permit = self.take_name_memory(caller, &names)?;
         let swap = retry_stale_names(|| async {
             let collections = self.client.resolve_collections(&names).await?;
-            self.check_named_before(&collections, request.issued_at).await?;
+            self.check_issue_time(&collections, request.issued_at).await?;
             self.client.swap_collections(&collections[0], &collections[1]).await
         });
         swap.await.map(|()| api::SwapCollectionsResponse {})

@@ -61,8 +61,16 @@ impl Session {
     ) -> Result<api::Savepoint> {
         caller.authorize_savepoint(&request.name)?;
         let time = to_read_time(request.timestamp, request.freshness)?;
-        let api::AdvanceSavepointRequest { name, history_versions, .. } = request;
+        let api::AdvanceSavepointRequest { name, mut history_versions, .. } = request;
         let _permit = self.take_savepoint_memory(caller, &name).await?;
+        // Earlier sessions refuse `history_versions`, so a plain timestamp is one of the held history.
+        if request.timestamp.is_some()
+            && history_versions.is_empty()
+            && self.may_have_earlier_sessions().await?
+        {
+            let savepoint = self.client.get_savepoint(&name).await?;
+            history_versions = list_history_versions(&savepoint.collections);
+        }
         if request.is_dry_run {
             let plan = self.client.plan_savepoint_advance(&name, time, &history_versions);
             let (savepoint, _) = plan.await.map_err(translate_fenced)?;

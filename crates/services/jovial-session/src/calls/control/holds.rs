@@ -224,6 +224,9 @@ impl Session {
                 ambiguous.push((collection, Timestamp(*since)));
             }
         }
+        if ambiguous.is_empty() || self.may_have_earlier_sessions().await? {
+            return Ok(());
+        }
         self.client.check_unversioned_bounds(&ambiguous).await
     }
 

@@ -134,7 +134,8 @@ impl Session {
             // A caller takes the `conflict` of a repeat for the effect of its first attempt.
             Err(error)
                 if error.kind == ErrorKind::Conflict
-                    && writer.is_passed_by_advance(expected_upper) =>
+                    && writer.is_passed_by_advance(expected_upper)
+                    && self.may_have_earlier_sessions().await != Ok(true) =>
             {
                 let message = format!(
                     "an advance has passed the append, so no attempt of it has applied: \
