@@ -77,6 +77,9 @@ pub struct RestoreArguments {
     /// Restore the tenant under this name, or the collection as this TENANT/NAME
     #[arg(long = "as", value_name = "NEW", requires = "scope")]
     new_name: Option<String>,
+    /// Take the store's tenant of this name for the backup's, although nothing shows that it is. Repeatable
+    #[arg(long = "accept-tenant", value_name = "TENANT")]
+    accepted_tenants: Vec<String>,
     /// Only check the backup's files, without a store
     #[arg(long)]
     verify_only: bool,
@@ -271,6 +274,7 @@ impl RestoreArguments {
             Scope::Tenant(name) => backup.select_tenant(name, new_name.unwrap_or(name))?,
             Scope::Collection(name) => backup.select_collection(name, new_name.unwrap_or(name))?,
         }
+        self.accepted_tenants.iter().try_for_each(|tenant| backup.accept_tenant(tenant))?;
         backup.verify_rows().await?;
         if self.verify_only {
             return print_summary(options.output(), "verified", &backup);

@@ -14,7 +14,7 @@ use fs_err::tokio::{self as fs, File};
 use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
-use jovial_client::{CollectionKind, Quota, Rows, Settings, TableOrigin, Timestamp};
+use jovial_client::{CollectionKind, Quota, Rows, Settings, TableOrigin, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -52,6 +52,9 @@ pub(crate) struct Manifest {
     #[serde(default)]
     pub cluster_id: Option<u64>,
     pub tenants: BTreeMap<String, Quota>,
+    /// The ids of `tenants`, and of those that its views read. Release 0.6.0 saved none.
+    #[serde(default)]
+    pub tenant_ids: BTreeMap<String, TenantId>,
     /// Empty unless the whole store was selected.
     #[serde(default)]
     pub settings: Settings,
@@ -62,6 +65,12 @@ pub(crate) struct Manifest {
     pub is_legacy: bool,
     #[serde(skip)]
     pub omitted_keys: OmittedKeys,
+    /// The only one of `tenants` had another name in the backup.
+    #[serde(skip)]
+    pub is_tenant_renamed: bool,
+    /// The live tenants that the operator has declared to be the saved ones.
+    #[serde(skip)]
+    pub accepted_tenants: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
-    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Settings, Timestamp, record_stream_losses,
+    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Settings, TenantId, Timestamp, record_stream_losses,
 };
 use jovial_reconciler::{CollectionReference, DefinitionHistory, ViewDefinition};
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
 use crate::import::{ProgressReader, is_progress_table, mark_missing_progress, rebase_progress};
 use crate::restore_progress::has_unfinished_restore;
+use crate::tenant_identity::get_tenant;
 
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -63,12 +64,17 @@ pub async fn create_backup(
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
 
     let (started_at, start_wall_clock) = (Instant::now(), read_store_wall_clock(client).await);
-    let (cut, views) = choose_cut_with_views(lease, tenant).await?;
+    let (cut, views, input_tenants) = choose_cut_with_views(lease, tenant).await?;
     let (wall_clock, cluster_id) =
         (start_wall_clock + started_at.elapsed(), Some(client.get_cluster_id()));
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
-    tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
+    // The holds of `cut` keep the tenants of its collections from being erased.
+    let mut tenant_ids = input_tenants;
+    for entry in later_tenants {
+        tenants.insert(entry.name.to_string(), entry.quota);
+        tenant_ids.insert(entry.name.to_string(), entry.id);
+    }
     let tables = cut.collections.iter().filter(|(it, _)| it.kind() == CollectionKind::Table);
     let origins = client.find_origins(Vec::from_iter(tables.map(|it| (&it.0, &it.1)))).await?;
     let origins = HashMap::<_, _>::from_iter(origins.into_iter().map(|it| (it.id, it)));
@@ -100,11 +106,14 @@ pub async fn create_backup(
         wall_clock,
         cluster_id,
         tenants,
+        tenant_ids,
         settings,
         collections,
         views,
         is_legacy: false,
         omitted_keys: Default::default(),
+        is_tenant_renamed: false,
+        accepted_tenants: Default::default(),
     };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;
@@ -166,11 +175,11 @@ pub(crate) async fn list_quotas(
     Ok(quotas)
 }
 
-/// Returns a cut, and the views that have their output in it.
+/// Returns a cut, the views that have their output in it, and the tenants of their inputs outside it.
 async fn choose_cut_with_views(
     lease: &Lease,
     tenant: Option<&str>,
-) -> Result<(Cut, Vec<ViewRecord>)> {
+) -> Result<(Cut, Vec<ViewRecord>, BTreeMap<String, TenantId>)> {
     let client = lease.client();
     let (mut dropped_inputs, mut deadline) = (HashSet::new(), None);
     loop {
@@ -201,7 +210,7 @@ async fn choose_cut_with_views(
         let inputs = views.iter().flat_map(|view| &view.inputs).map(|input| input.id);
         let inputs =
             Vec::from_iter(inputs.filter(|id| tenant.is_some() && !present.contains_key(id)));
-        let mut is_exact = true;
+        let (mut is_exact, mut input_tenants) = (true, BTreeMap::new());
         for (id, entry) in inputs.iter().zip(client.get_catalog_entries(&inputs).await?) {
             let Some(entry) = entry.filter(|it| !it.is_dropped) else {
                 is_exact &= !dropped_inputs.insert(*id);
@@ -209,10 +218,11 @@ async fn choose_cut_with_views(
             };
             let is_renamed = entry.naming.as_ref().is_some_and(|it| it.renamed_at >= cut.timestamp);
             is_exact &= !is_renamed && entry.get_pending_name().is_none();
+            input_tenants.insert(get_tenant(&entry.name).to_owned(), entry.tenant);
             present.insert(entry.id, Some(entry.name));
         }
         if is_exact {
-            return Ok((cut, convert_views(views, &present)));
+            return Ok((cut, convert_views(views, &present), input_tenants));
         } else if Instant::now() > *deadline.get_or_insert(Instant::now() + client.timeout()) {
             let message = "an input that a view has in another tenant is being renamed";
             return Err(Error::new(ErrorKind::Unavailable, message).into());

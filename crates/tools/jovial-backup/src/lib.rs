@@ -21,7 +21,6 @@ mod export;
 mod files;
 mod idempotency;
 mod import;
-mod later_tenants;
 mod load;
 mod names;
 mod publication;
@@ -31,6 +30,7 @@ mod row_file;
 mod saved_keys;
 mod skipped_rows;
 mod sorter;
+mod tenant_identity;
 mod text;
 
 pub use archive::{Backup, BackupSummary, SavedCollection};

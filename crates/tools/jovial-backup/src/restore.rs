@@ -33,12 +33,10 @@ use crate::import::{
     PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
     restore_import_progress, retract_obsolete_progress,
 };
-use crate::later_tenants::{
-    check_restored_tenants, find_later_tenants, get_tenant, record_restored_tenants,
-};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 use crate::saved_keys::{OmittedKeys, add_saved_keys};
+use crate::tenant_identity::{TenantMatches, get_tenant};
 
 pub(crate) const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
@@ -91,12 +89,21 @@ pub(crate) fn estimate_floor(
 }
 
 impl Backup {
+    /// Lets a restore take the store's `tenant` for the backup's, although it has no evidence of that.
+    pub fn accept_tenant(&mut self, tenant: &str) -> Result<()> {
+        validate_name("tenant", tenant)?;
+        ensure!(!tenant.contains('/'), "a tenant name has no slash: name={tenant:?}");
+        self.manifest.accepted_tenants.insert(tenant.to_owned());
+        Ok(())
+    }
+
     /// Narrows what a restore covers to `tenant`, under the name `new_name`. Fails with `invalid`
     /// if that gives a collection the name of a view's input from outside `tenant`.
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
         self.manifest.settings = Settings::default();
+        self.manifest.is_tenant_renamed = new_name != tenant;
         let Manifest { tenants, collections, views, omitted_keys, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
@@ -166,7 +173,7 @@ impl Backup {
 /// Call [`Backup::verify_rows`] first, so that a damaged backup changes nothing.
 ///
 /// Fails with `already_exists`, before any change, if a collection exists and differs from the
-/// backup. The others become visible together, and reads of the times that they lost are refused.
+/// backup, or if its tenant is not known to be the saved one. The others become visible together, and reads of the times that they lost are refused.
 /// A view whose input is neither in the store nor in `backup` is left to a repeat, and the call
 /// fails as `indeterminate` once it has restored the rest.
 pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
@@ -186,14 +193,14 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     repair_views(&leadership).await?;
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
-    let later_tenants = find_later_tenants(client, backup, visible.values()).await?;
-    check_restored_tenants(client, backup, &later_tenants).await?;
+    let mut tenants = Box::pin(TenantMatches::find(&leadership, backup, &visible)).await?;
+    tenants.check_destinations()?;
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
     let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
-    let deferred_views = restore.find_deferred_views(&later_tenants);
+    let deferred_views = restore.find_deferred_views(&tenants);
     let records = backup.manifest.collections.iter();
     let missing = Vec::from_iter(records.filter(|record| {
         !restore.visible.contains_key(&record.name) && !deferred_views.contains_key(&*record.name)
@@ -201,6 +208,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
         let destinations = restore.prepare_destinations(&missing).await?;
+        tenants.record_identities(missing.iter().map(|it| get_tenant(&it.name))).await?;
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         progress.read_history_versions(&collections).await?;
         let mut origins =
@@ -237,20 +245,25 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
-        Box::pin(record_restored_tenants(&leadership, backup, &later_tenants)).await?;
         mark_superseded_keys(&leadership, backup, &collections).await?;
-        add_saved_keys(&leadership, backup, &collections).await?;
-        let quotas = restore.select_quotas().await?;
+        add_saved_keys(&leadership, backup, &collections, &tenants).await?;
+        let quotas = restore.select_quotas(&tenants).await?;
         restore.restore_settings().await?;
-        client.publish_restored_collections(epoch, &collections, quotas).await?;
+        client.publish_restored_collections(epoch, &collections, quotas.clone()).await?;
+        tenants.record_identities(quotas.iter().map(|(name, _)| name.as_str())).await?;
         restore.restore_views(&collections, &deferred_views).await?;
+        let input_tenants = deferred_views.values().map(|input| get_tenant(input));
+        let unmatched = BTreeSet::from_iter(input_tenants.filter(|it| tenants.is_unmatched(it)));
         ensure!(
             deferred_views.is_empty(),
             "all is restored except the views that lack an input, so restore or create that first: \
              missing_inputs_by_view={deferred_views:?}{}",
-            match later_tenants.is_empty() {
+            match unmatched.is_empty() {
                 true => String::new(),
-                false => format!(", erased_tenants_whose_names_others_have={later_tenants:?}"),
+                false => format!(
+                    ". The store's tenants {unmatched:?} are not known to be the saved ones. For one \
+                     that is, pass `--accept-tenant TENANT`"
+                ),
             }
         );
         Ok(progress.update(&restored, false).await?)
@@ -323,10 +336,10 @@ impl<'a> Restore<'a> {
     }
 
     /// Returns the views that cannot be defined, each with an input that neither the store nor the
-    /// backup has, or that is such a view itself. A collection of `later_tenants` is no saved view's input.
-    fn find_deferred_views(&self, later_tenants: &BTreeSet<&str>) -> BTreeMap<&'a str, &'a str> {
+    /// backup has, or that is such a view itself. A collection of an unmatched tenant is no saved view's input.
+    fn find_deferred_views(&self, tenants: &TenantMatches<'_>) -> BTreeMap<&'a str, &'a str> {
         let saved_names = self.backup.manifest.collections.iter().map(|record| &record.name);
-        let visible = self.visible.keys().filter(|name| !later_tenants.contains(get_tenant(name)));
+        let visible = self.visible.keys().filter(|name| tenants.is_matched(get_tenant(name)));
         let names: HashSet<_> = saved_names.chain(visible).collect();
         let mut deferred = BTreeMap::new();
         loop {
@@ -523,17 +536,18 @@ impl<'a> Restore<'a> {
         collections.filter_map(|it| Some(it.name().split_once('/')?.0)).collect()
     }
 
-    /// Returns the saved quotas of the tenants that have neither a quota nor a collection.
-    async fn select_quotas(&self) -> Result<Vec<(String, Quota)>> {
+    /// Returns the saved quotas of the tenants that have neither a quota nor a collection, and are not unmatched.
+    async fn select_quotas(&self, tenants: &TenantMatches<'_>) -> Result<Vec<(String, Quota)>> {
         let live_tenants = self.list_live_tenants();
         let entries = self.client().list_tenants().await?.into_iter().map(|it| it.entry);
         let quotas: HashMap<_, _> = entries.map(|entry| (entry.name, entry.quota)).collect();
         let mut selected = Vec::new();
         for (tenant, saved_quota) in &self.backup.manifest.tenants {
             let quota = quotas.get(tenant.as_str()).copied().unwrap_or_default();
+            let is_other = tenants.is_unmatched(tenant) && !self.backup.manifest.is_tenant_renamed;
             if quota == *saved_quota {
                 continue;
-            } else if quota == Quota::default() && !live_tenants.contains(tenant.as_str()) {
+            } else if quota == Quota::default() && !live_tenants.contains(&**tenant) && !is_other {
                 selected.push((tenant.clone(), *saved_quota));
             } else {
                 tracing::warn!(tenant, ?quota, ?saved_quota, "keeping the tenant's present quota");

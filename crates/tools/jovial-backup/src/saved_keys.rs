@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use jovial_client::{
-    Client, Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Row, Timestamp,
+    Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Row, Timestamp,
 };
 use serde_json::Value;
 
@@ -14,9 +14,8 @@ use crate::idempotency::{
     CommitRecord, MAX_BATCH_KEYS, SUPERSEDED_FIELD, decode_commit, is_key_record,
     is_saved_key_table, set_field,
 };
-use crate::later_tenants::{find_erased_tenant, get_tenant};
 use crate::load::retry_overloaded;
-use crate::publication::RestoredCollection;
+use crate::tenant_identity::{TenantMatches, get_tenant};
 
 /// The tables of keys that a restore of one tenant or collection leaves out.
 #[derive(Debug, Default)]
@@ -39,6 +38,7 @@ pub(crate) async fn add_saved_keys(
     lease: &Lease,
     backup: &Backup,
     restored: &[Collection],
+    tenants: &TenantMatches<'_>,
 ) -> anyhow::Result<()> {
     let (client, manifest) = (lease.client(), &backup.manifest);
     let restored_names = HashSet::<_>::from_iter(restored.iter().map(Collection::name));
@@ -90,9 +90,7 @@ pub(crate) async fn add_saved_keys(
             decode_commit(row.value).filter(has_written)?;
             set_field(row.value, SUPERSEDED_FIELD, true.into())
         };
-        if is_complete(record).await?
-            || (key_tenant != tenant && !is_saved_tenant(client, backup, key_tenant).await?)
-        {
+        if is_complete(record).await? || (key_tenant != tenant && !tenants.is_matched(key_tenant)) {
             continue;
         }
         // A damaged table of keys must not make the tables of every tenant unrestorable.
@@ -102,31 +100,6 @@ pub(crate) async fn add_saved_keys(
         }
     }
     Ok(())
-}
-
-/// Returns whether `tenant` is the saved one. Without a record of its erasure, it needs a collection that precedes
-/// `backup` in its cluster, or that was restored. Any other may be a new one of that name, which inherits no key.
-async fn is_saved_tenant(client: &Client, backup: &Backup, tenant: &str) -> Result<bool> {
-    if let Some(erased) = find_erased_tenant(client, backup, tenant).await? {
-        return Ok(erased.is_restored);
-    }
-    let is_same_cluster = backup.manifest.cluster_id == Some(client.get_cluster_id());
-    let collections = match client.list_collections(Some(tenant)).await {
-        Err(error) if error.kind == ErrorKind::NotFound => Vec::new(),
-        result => result?,
-    };
-    for collection in collections {
-        let description = match client.describe_collection(&collection).await {
-            Err(error) if error.kind == ErrorKind::NotFound => continue,
-            result => result?,
-        };
-        if (is_same_cluster && description.created_at <= backup.manifest.timestamp)
-            || RestoredCollection::new(&collection, &description).is_some()
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Gives the live table of `record` each saved row for which `convert_row` returns a value. It creates that table

@@ -86,6 +86,7 @@ impl Planner<'_> {
 
     pub(super) fn apply_entries(&mut self, entries: &[CollectionEntry]) {
         for entry in entries.iter().filter(|entry| !entry.is_hidden) {
+            self.state.tenant_ids.insert(entry.id, entry.tenant);
             if self.is_selected(entry) {
                 let create_state = || Arc::new(CollectionState::new(entry));
                 self.state.collections.entry(entry.id).or_insert_with(create_state);
@@ -99,6 +100,16 @@ impl Planner<'_> {
                 self.state.apply_foreign_entry(entry, false);
             }
         }
+    }
+
+    /// Adds the tenants of the collections that release 0.6.0 has captured.
+    pub(super) async fn read_missing_tenant_ids(&mut self) -> Result<()> {
+        let State { collections, foreign_collections, tenant_ids, .. } = &mut self.state;
+        let ids = collections.keys().chain(foreign_collections.keys()).copied();
+        let ids = Vec::from_iter(ids.filter(|id| !tenant_ids.contains_key(id)));
+        let entries = self.client.get_catalog_entries(&ids).await?.into_iter().flatten();
+        tenant_ids.extend(entries.map(|entry| (entry.id, entry.tenant)));
+        Ok(())
     }
 
     /// Reads the quotas and the settings, and whether the captured tenant has been dropped.

@@ -61,6 +61,9 @@ pub(super) async fn plan_segment(capture: &Capture, previous: &State) -> Result<
     if is_first || planner.state.catalog_version != previous.catalog_version {
         planner.read_tenants().await?;
     }
+    if capture.is_resuming() {
+        planner.read_missing_tenant_ids().await?;
+    }
     let collections = planner.hold_collections().await?;
     // One collection of each partition tells cheaply when the others are likely to be ready.
     let samples = BTreeMap::from_iter(collections.iter().map(|it| (it.partition(), it)));

@@ -60,6 +60,9 @@ pub(crate) struct State {
     pub settings: Settings,
     /// In a difference, this and the later maps have only the entries that have changed.
     pub collections: BTreeMap<CollectionId, Arc<CollectionState>>,
+    /// The tenant of each of `collections` and `foreign_collections`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tenant_ids: BTreeMap<CollectionId, TenantId>,
     /// The saved updates of a source are those below this.
     pub source_uppers: BTreeMap<CollectionId, Timestamp>,
     /// The upper that a source had at each timestamp, while that was an offset or ahead of the present.
@@ -274,6 +277,11 @@ impl State {
         self.foreign_collections.retain(|_, exists| *exists);
         self.foreign_names.retain(|id, _| self.foreign_collections.contains_key(id));
         self.foreign_changes.retain(|_, names| names.iter_from(start).count() > 1);
+        self.tenant_ids.retain(|id, _| {
+            self.collections.contains_key(id)
+                || self.foreign_collections.contains_key(id)
+                || self.foreign_changes.contains_key(id)
+        });
         self.uncovered.retain(|interval| interval.end > start);
     }
 
@@ -286,6 +294,7 @@ impl State {
             .off_timeline_uppers
             .retain(|id, it| previous.off_timeline_uppers.get(id) != Some(it));
         change.foreign_names.retain(|id, it| previous.foreign_names.get(id) != Some(it));
+        change.tenant_ids.retain(|id, it| previous.tenant_ids.get(id) != Some(it));
         change.quotas.take_if(|_| self.quotas == previous.quotas);
         change
             .foreign_collections
@@ -309,6 +318,8 @@ impl State {
         self.foreign_collections = previous.foreign_collections;
         previous.foreign_names.extend(std::mem::take(&mut self.foreign_names));
         self.foreign_names = previous.foreign_names;
+        previous.tenant_ids.extend(std::mem::take(&mut self.tenant_ids));
+        self.tenant_ids = previous.tenant_ids;
         self.tenant_id = self.tenant_id.or(previous.tenant_id);
         previous.off_timeline_uppers.extend(std::mem::take(&mut self.off_timeline_uppers));
         self.off_timeline_uppers = previous.off_timeline_uppers;

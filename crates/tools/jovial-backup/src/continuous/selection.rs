@@ -16,6 +16,7 @@ use crate::idempotency::{annotate_record, has_idempotency_name};
 use crate::import::{ProgressReader, has_progress_name};
 use crate::load::BATCH_BYTES;
 use crate::sorter::{Entry, Sorter};
+use crate::tenant_identity::get_tenant;
 
 /// What a restore needs of a backup.
 #[derive(Clone, Copy, Debug)]
@@ -315,13 +316,21 @@ impl<'a> Selection<'a> {
                 .entry(record.name.split('/').next().unwrap_or_default().to_owned())
                 .or_default();
         }
+        let own = indexes.keys().map(|id| (id, &*state.collections[id].name));
+        let inputs = views.iter().flat_map(|view| &view.inputs);
+        let inputs = inputs.filter(|it| present.contains_key(&it.id)).map(|it| (&it.id, &*it.name));
+        let get_tenant_id = |(id, name)| Some((get_tenant(name).into(), *state.tenant_ids.get(id)?));
+        let tenant_ids = own.chain(inputs).filter_map(get_tenant_id).collect();
         let mut manifest = Manifest {
+            is_tenant_renamed: false,
+            accepted_tenants: Default::default(),
             is_legacy: false,
             omitted_keys: Default::default(),
             timestamp,
             wall_clock: state.wall_clock - state.upper.duration_since(timestamp),
             cluster_id: Some(state.cluster_id),
             tenants,
+            tenant_ids,
             settings: state.settings.clone(),
             collections,
             views: convert_views(views, &present),
