@@ -9,8 +9,7 @@
 - **Regressions,** which a tester of these fixes found:
   - The deadline of an admitted call counted from the end of the pause, so a drop still outlasted its timeout. It counts from the pause's start.
   - Stalls of 1.2 s every 2.7 s merged into one, which refused every commit after 10 s. Each now ends after 2 s of running: `forget_a_stall_although_others_follow_it`.
-  - An erasure's time was its leader's system time, so a slow clock let a late drop or a restore hit the later tenant. It is now at least the erasure's start on the timeline.
-    That start alone missed a drop that is repeated during a long erasure, as a second reader saw. This and the first have no test.
+  - An erasure's time was its leader's system time, so a slow clock let a late drop or a restore hit the later tenant. A first fix made it at least the erasure's start on the timeline.
+    That start alone missed a drop that is repeated during a long erasure. It now [comes from the timeline](erasure-dated-by-leaders-clock.md).
   - **Cost:** a new call within 2 s of a stall loses the stall's duration from its timeout.
 - **Other calls** are in [late-call-without-timeout.md](late-call-without-timeout.md).
-- **Open:** An erasure's end needs a time from the timeline, in a new command.

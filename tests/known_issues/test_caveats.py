@@ -9,9 +9,6 @@ from cluster import build_write, poll_until, require_condition, wait_until
 TABLE = "acme/orders"
 
 
-@pytest.mark.known_issue(
-    "a session checks `issued_at` only for a call that is over 1 s old", strict=False
-)
 def test_refuse_recent_late_drop_of_later_table(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -27,7 +24,6 @@ def test_refuse_recent_late_drop_of_later_table(cluster, is_control):
     assert cluster.call_session("drop-collections", **request).error == "conflict"
 
 
-@pytest.mark.known_issue("a backup omits `system/copies`, which lists the former readers")
 def test_refuse_erasure_while_restored_view_has_rows_of_tenant(cluster, is_control):
     key, inner_view, outer_view = "customer-7f3a9c51", "analytics/inner", "analytics/outer"
     cluster.start_store(node_count=1)

@@ -84,7 +84,6 @@ def test_report_kind_of_refused_first_import(cluster, is_control):
     assert wait_until("a refusal", find_refusal).error == "compacted"
 
 
-@pytest.mark.known_issue("a restore checks no new name for those that the system reserves")
 @pytest.mark.parametrize("name", ["acme/_idempotency", "system/clusters"])
 def test_refuse_restore_as_reserved_name(cluster, is_control, name):
     """The control renames the table, which is refused."""

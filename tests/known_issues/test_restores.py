@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import os
 import re
 import shutil
 import signal
@@ -16,25 +17,35 @@ from cluster import (
     format_line,
     poll_until,
     require_condition,
+    retry_request,
     wait_until,
 )
 
 ORDERS, LEDGER = "acme/orders", "billing/ledger"
 
 
-def replace_cluster(cluster, initial_backup, restored_backup):
-    """Stops every process, and restores a backup into a new cluster of one node."""
+def create_empty_cluster(cluster, *init_options):
+    """Stops every process, and creates a new cluster of one node."""
     for name in list(cluster.processes):
         cluster.stop_process(name)
     shutil.rmtree(cluster.directory / "node0")
     cluster.start_node(0)
-    cluster.run_step("init", "--from-backup", initial_backup, "--trust-clocks")
+    cluster.run_step("init", *init_options)
     cluster.wait_until_healthy()
-    cluster.run_step("restore", restored_backup)
 
 
-def take_backup(cluster, name):
-    cluster.run_command("backup", cluster.directory / name).require_success()
+def replace_cluster(cluster, initial_backup, restored_backup):
+    create_empty_cluster(cluster, "--from-backup", initial_backup, "--trust-clocks")
+    run_restore(cluster, restored_backup)
+
+
+def run_restore(cluster, *arguments):
+    """Unlike `run_step`, it does not accept `already_exists`."""
+    retry_request(lambda: cluster.run_command("restore", *arguments)).require_success()
+
+
+def take_backup(cluster, name, *options):
+    cluster.run_command("backup", cluster.directory / name, *options).require_success()
     return cluster.directory / name
 
 
@@ -163,6 +174,115 @@ def test_restore_nothing_into_later_tenant_with_erased_name(cluster, successor):
     assert restore.error == (None if is_restored else "already_exists")
 
 
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_restore_into_empty_later_tenant_only_if_accepted(cluster, is_continuous):
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS)
+    backup = cluster.directory / "backup"
+    if is_continuous:
+        cluster.start_process("backup", "--json", "backup", backup, "--continuous")
+        wait_until("an upper", lambda: '"upper"' in cluster.read_log("backup"))
+        cluster.stop_process("backup", signal.SIGTERM)
+        for savepoint in cluster.run_step("savepoint", "list").lines:
+            cluster.run_step("savepoint", "drop", savepoint["name"])
+    else:
+        take_backup(cluster, "backup")
+    cluster.run_step("tenant", "drop", "acme", "--wait")
+    cluster.run_step("tenant", "set-quota", "acme", "--storage", "1GiB")
+    assert cluster.run_command("restore", backup).error == "already_exists"
+    assert cluster.run_command("read", ORDERS).error == "not_found"
+    for options in (["--accept-tenant", "acme"], []):
+        run_restore(cluster, backup, *options)
+        cluster.run_step("collection", "drop", ORDERS)
+
+
+def test_refuse_backup_of_dropped_tenant(cluster):
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS)
+    cluster.start_process("hold", "--json", "hold", "acquire", ORDERS)
+    wait_until("the hold", lambda: '"since"' in cluster.read_log("hold"))
+    cluster.run_step("tenant", "drop", "acme")
+    backup = cluster.run_command("backup", cluster.directory / "backup", "--tenant", "acme")
+    assert backup.error == "not_found"
+
+
+def test_tell_later_tenant_from_erased_one_in_restored_cluster(cluster):
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", ORDERS, LEDGER, "shop/items")
+    view = ("billing/report", "--cluster", "c1", "--op", "union", "--input", ORDERS)
+    cluster.run_step("view", "create", *view)
+    older, only_billing = take_backup(cluster, "older"), cluster.directory / "billing"
+    take_backup(cluster, only_billing.name, "--tenant", "billing")
+    cluster.run_step("view", "drop", view[0])
+    cluster.run_step("tenant", "drop", "acme", "--wait")
+    cluster.run_step("collection", "create", ORDERS)
+    newer = take_backup(cluster, "newer")
+
+    # The tenants get their quotas first, and are restored one by one.
+    create_empty_cluster(cluster, "--from-backup", newer, "--trust-clocks")
+    for tenant in ("acme", "billing", "shop"):
+        cluster.run_step("tenant", "set-quota", tenant, "--storage", "1GiB")
+    for tenant in ("acme", "billing", "shop"):
+        run_restore(cluster, newer, "--tenant", tenant)
+    for arguments in ([older, "--tenant", "billing"], [only_billing]):
+        assert "--accept-tenant" in cluster.run_command("restore", *arguments).text
+        assert cluster.run_step("view", "list").lines == []
+    cluster.run_step("collection", "drop", ORDERS, "shop/items")
+    assert cluster.run_command("restore", older, "--tenant", "acme").error == "already_exists"
+    run_restore(cluster, older, "--tenant", "shop")
+
+    cluster.run_step("tenant", "drop", "acme", "--wait")
+    run_restore(cluster, older, "--tenant", "acme")
+    run_restore(cluster, only_billing)
+    assert len(cluster.run_step("view", "list").lines) == 1
+
+
+@pytest.mark.parametrize("key_table", ["new", "older_first", "older_last", "newer_last"])
+def test_apply_other_tenants_key_once_after_restores_of_single_tenants(cluster, key_table):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    cluster.call_step("commit", **build_keyed_commit("early", ORDERS))
+    older = take_backup(cluster, "older", "--tenant", "acme")
+    commit = build_keyed_commit("first", LEDGER)
+    cluster.call_step("commit", **commit)
+    billing = take_backup(cluster, "billing", "--tenant", "billing")
+    newer = take_backup(cluster, "newer", "--tenant", "acme")
+    create_empty_cluster(cluster)
+    backups = {
+        "new": [billing],
+        "older_first": [older, billing],
+        "older_last": [billing, older],
+        "newer_last": [billing, newer],
+    }
+    for backup in backups[key_table]:
+        run_restore(cluster, backup)
+    cluster.start_session()
+    assert cluster.call_session("commit", **commit).error == "compacted"
+    assert cluster.call_session("get-outcome", idempotency_key="acme/first").error == "compacted"
+    key_created_at = 0 if key_table == "newer_last" else cluster.call_step("commit")["timestamp"]
+    second = build_keyed_commit("second", LEDGER)
+    cluster.call_step("commit", **second, key_created_at=key_created_at)
+    assert count_rows(cluster, LEDGER) == {"first": 1, "second": 1}
+
+
+@pytest.mark.known_issue("a backup omits `system/restore_records`")
+def test_apply_other_tenants_key_once_after_second_restore(cluster, is_control):
+    cluster.start_store(node_count=1)
+    cluster.start_session()
+    cluster.run_step("collection", "create", ORDERS, LEDGER)
+    commit = build_keyed_commit("first", LEDGER)
+    cluster.call_step("commit", **commit)
+    backup = take_backup(cluster, "billing", "--tenant", "billing")
+    for name in ["second"] if is_control else ["second", "third"]:
+        create_empty_cluster(cluster)
+        run_restore(cluster, backup)
+        backup = take_backup(cluster, name)
+    cluster.start_session()
+    cluster.call_session("commit", **commit).require_success("compacted")
+    assert count_rows(cluster, LEDGER) == {"first": 1}
+
+
 def test_restore_keys_of_tenant_that_was_erased_and_restored(cluster):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -192,10 +312,7 @@ def test_keep_keys_in_full_restore_after_copy_of_one_table(cluster):
     assert count_rows(cluster, ORDERS) == {"first": 1}
 
 
-EMPTY_TABLE_ISSUE = pytest.mark.known_issue("two restores count as one if the later loads no rows")
-
-
-@pytest.mark.parametrize("kind", ["source", pytest.param("table", marks=EMPTY_TABLE_ISSUE)])
+@pytest.mark.parametrize("kind", ["source", "table"])
 def test_cover_time_between_restores_in_backup_outage(cluster, is_control, kind):
     def save_through(timestamp):
         name = f"backup{timestamp}"
@@ -226,6 +343,23 @@ def test_cover_time_between_restores_in_backup_outage(cluster, is_control, kind)
     save_through(cluster.upsert_rows(ORDERS))
     options = ["--tenant", "acme", "--as", "copy", "--at", timestamp]
     assert cluster.run_command("restore", location, *options).is_ok
+
+
+def test_extract_point_in_time_within_memory_of_sort(cluster):
+    """The rows compress well, so the backup is small, and its parts are full when decoded."""
+    path, location = cluster.directory / "rows.jsonl", cluster.directory / "backup"
+    with open(path, "w") as file:
+        file.writelines(f'{{"key": "{it}", "value": "{"v" * 1000}"}}\n' for it in range(200_000))
+    cluster.start_store(node_count=1)
+    cluster.run_step("import", ORDERS, path)
+    cluster.start_process("backup", "--json", "backup", location, "--continuous")
+    wait_until("an upper", lambda: '"upper"' in cluster.read_log("backup"))
+    cluster.stop_process("backup")
+    restore = cluster.start_process("restore", "restore", location, "--verify-only")
+    _, status, usage = os.wait4(restore.pid, 0)
+    restore.returncode = status
+    require_condition(status == 0, cluster.read_log("restore"))
+    assert usage.ru_maxrss >> 10 < 350
 
 
 def test_refuse_restored_stream_on_recreated_table(cluster, is_control):
@@ -263,7 +397,6 @@ def test_resume_listen_of_two_tables_after_rename(cluster, is_control):
     assert "upper" in read_progress("acme/sales", **position)
 
 
-@pytest.mark.known_issue("only a commit checks for another tenant's key that its backup lacked")
 def test_report_no_abort_for_key_that_backup_of_one_tenant_lacks(cluster, is_control):
     cluster.start_store(node_count=1)
     cluster.start_session()
@@ -280,7 +413,6 @@ def test_report_no_abort_for_key_that_backup_of_one_tenant_lacks(cluster, is_con
     assert outcome.require_success("compacted").error or outcome.body.get("is_committed")
 
 
-@pytest.mark.known_issue("a continuous backup covers the time before a restore defines its views")
 def test_restore_view_at_time_of_its_publication(cluster, is_control):
     def is_covered():
         uppers = re.findall(r'"upper": ?(\d+)', cluster.read_log("backup"))

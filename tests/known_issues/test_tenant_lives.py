@@ -1,18 +1,29 @@
 """Runs tenants from their creation to their erasure, with every feature, under moves and faults.
 
 After each erasure, no node's file and no process's log may have a key or a value of the tenant, its
-successor of the same name inherits nothing, and a neighbour has all its rows. A seed determines the
-order of the operations and the faults. `JOVIAL_TENANT_SEEDS=1,2,3` runs other seeds.
+successor of the same name inherits nothing, not even from a backup, and a neighbour has all its
+rows. The last tenant is restored and erased again. A continuous backup runs throughout, and may
+have only the gaps of restores. A seed determines the order of the operations and the faults.
+`JOVIAL_TENANT_SEEDS=1,2,3` runs other seeds.
 """
 
 import contextlib
+import json
 import os
 import random
+import shutil
 import signal
 
 import pytest
 
-from cluster import TRANSIENT_ERRORS, build_write, format_line, require_condition, wait_until
+from cluster import (
+    TRANSIENT_ERRORS,
+    build_write,
+    format_line,
+    require_condition,
+    retry_request,
+    wait_until,
+)
 
 SEEDS = [int(seed) for seed in os.environ.get("JOVIAL_TENANT_SEEDS", "1").split(",")]
 GENERATION_COUNT = 2
@@ -21,6 +32,11 @@ TENANT = "acme"
 TABLES = ["acme/orders", "acme/items"]
 SOURCE = "acme/events"
 NEIGHBOUR_TABLE = "shop/orders"
+# Of the causes of gaps in docs/continuous-backup.md, only these can apply to this test.
+DOCUMENTED_GAP_CAUSES = (
+    "was published later than other collections of its restore",
+    "is from a restore that had yet to define its views",
+)
 
 
 class Nemesis:
@@ -50,11 +66,59 @@ class Nemesis:
             self.recover_node = lambda: self.cluster.start_node(index)
 
 
+class Backups:
+    """Keeps its files outside the cluster's directory, since an erasure leaves them."""
+
+    def __init__(self, cluster, generator, directory):
+        self.cluster = cluster
+        self.generator = generator
+        self.directory = directory
+        self.backup_count = 0
+        self.erased_tenant_backups = []
+        self.location = directory / "continuous"
+        cluster.start_process("backup", "--json", "backup", self.location, "--continuous")
+        self.wait_for_coverage(0)
+
+    def list_reports(self):
+        lines = self.cluster.read_log("backup").splitlines(keepends=True)
+        return [json.loads(it) for it in lines if it.startswith("{") and it.endswith("\n")]
+
+    def wait_for_coverage(self, timestamp):
+        wait_until("an upper", lambda: any(it["upper"] > timestamp for it in self.list_reports()))
+
+    def check_gaps(self):
+        self.wait_for_coverage(self.cluster.call_step("commit")["timestamp"])
+        gaps = [gap for it in self.list_reports() for gap in it.get("uncovered", [])]
+        assert [gap for gap in gaps if not gap["cause"].endswith(DOCUMENTED_GAP_CAUSES)] == []
+
+    def take_backup(self):
+        self.backup_count += 1
+        path = self.directory / f"backup{self.backup_count}"
+        options = self.generator.choice([[], ["--tenant", TENANT]])
+
+        def run_backup():
+            shutil.rmtree(path, ignore_errors=True)
+            return self.cluster.run_command("backup", path, *options)
+
+        retry_request(run_backup).require_success()
+        return path
+
+    def run_restore(self, path, *options):
+        return retry_request(lambda: self.cluster.run_command("restore", path, *options))
+
+    def refuse_erased_tenants(self):
+        for path in self.erased_tenant_backups:
+            for options in (["--tenant", TENANT], ["--collection", f"{TENANT}/counters"]):
+                response = self.run_restore(path, *options)
+                assert "not known to be the saved tenants" in response.text, response
+
+
 class Tenant:
     """One tenant of the name `TENANT`. Each key, value and metadata that it sends has `secret`."""
 
-    def __init__(self, cluster, generator, secret, neighbour_keys):
+    def __init__(self, cluster, generator, secret, neighbour_keys, backups):
         self.cluster = cluster
+        self.backups = backups
         self.generator = generator
         self.secret = secret
         self.neighbour_keys = neighbour_keys
@@ -181,6 +245,25 @@ class Tenant:
         inputs = [NEIGHBOUR_TABLE]
         self.cluster.call_step("replace-view", name="shop/copy", op="union", inputs=inputs)
 
+    def undo_write(self):
+        good_key, bad_key, copy = self.create_text(), self.create_text(), f"{TENANT}/before"
+        timestamp = self.cluster.upsert_rows(TABLES[0], [good_key])
+        self.backups.wait_for_coverage(self.cluster.upsert_rows(TABLES[0], [bad_key]))
+        options = ["--collection", TABLES[0], "--as", copy, "--at", timestamp]
+        assert self.backups.run_restore(self.backups.location, *options).is_ok
+        keys = {row["key"] for row in self.cluster.run_step("read", copy).body["rows"]}
+        assert keys & {good_key, bad_key} == {good_key}
+
+    def restore_dropped_table(self):
+        name, key = f"{TENANT}/archive", self.create_text()
+        self.cluster.run_step("collection", "create", name)
+        self.cluster.upsert_rows(name, [key])
+        path = self.backups.take_backup()
+        drop = retry_request(lambda: self.cluster.run_command("collection", "drop", name))
+        drop.require_success(unless="not_found")
+        assert self.backups.run_restore(path, "--collection", name).is_ok
+        assert [row["key"] for row in self.cluster.run_step("read", name).body["rows"]] == [key]
+
     def set_quota(self):
         self.cluster.run_step("tenant", "set-quota", TENANT, "--storage", "1GiB")
 
@@ -210,6 +293,9 @@ class Tenant:
             self.copy_to_neighbour,
             self.set_quota,
             self.hold_through_session,
+            self.undo_write,
+            self.restore_dropped_table,
+            self.backups.refuse_erased_tenants,
         ]
         return repeatable * 2 + single
 
@@ -250,15 +336,20 @@ def erase_tenant(cluster):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_leave_nothing_of_erased_tenants(cluster, seed):
+def test_leave_nothing_of_erased_tenants(cluster, seed, tmp_path):
     generator, neighbour_keys = random.Random(seed), set()
     nemesis = Nemesis(cluster, generator)
     cluster.start_store(node_count=NODE_COUNT)
     cluster.start_session()
     cluster.start_compute_cluster()
     cluster.run_step("collection", "create", NEIGHBOUR_TABLE)
+    backups = Backups(cluster, generator, tmp_path)
     for generation in range(GENERATION_COUNT):
-        tenant = Tenant(cluster, generator, f"secret{seed}x{generation}", neighbour_keys)
+        if generation > 0:
+            # A quota creates the successor without a collection.
+            cluster.run_step("tenant", "set-quota", TENANT, "--write-rate", "1GiB")
+            backups.refuse_erased_tenants()
+        tenant = Tenant(cluster, generator, f"secret{seed}x{generation}", neighbour_keys, backups)
         collections = cluster.run_step("collection", "list", "--tenant", TENANT).lines
         assert sorted(it["name"] for it in collections) == sorted([*TABLES, SOURCE])
         assert cluster.run_step("read", *TABLES).body["rows"] == []
@@ -274,6 +365,8 @@ def test_leave_nothing_of_erased_tenants(cluster, seed):
         submit_writes(tenant.create_writes(TABLES[0]))
         wait_until("a commit", lambda count=commit_count: cluster.count_stream_commits() > count)
         require_condition(cluster.list_files_with_text(tenant.secret), "no file has the secret")
+        saved_rows = cluster.run_step("read", *TABLES).body["rows"]
+        backups.erased_tenant_backups.append(backups.take_backup())
         if generator.random() < 0.5:
             nemesis.replace_fault()
 
@@ -282,11 +375,20 @@ def test_leave_nothing_of_erased_tenants(cluster, seed):
         nemesis.end_fault()
         tenant.send_late_writes(submit_writes)
         wait_until("every node's erasure", lambda: not has_unerased_node(cluster))
-        assert list_copies(cluster, tenant.secret) == []
+        assert list_copies(cluster, f"secret{seed}x") == []
         assert cluster.run_command("tenant", "show", TENANT).error == "not_found"
         rows = cluster.run_step("read", NEIGHBOUR_TABLE).body["rows"]
         assert {row["key"]: row["count"] for row in rows} == dict.fromkeys(neighbour_keys, 1)
         cluster.run_step("savepoint", "drop", "both")
+
+    assert backups.run_restore(backups.erased_tenant_backups.pop(), "--tenant", TENANT).is_ok
+    assert cluster.run_step("read", *TABLES).body["rows"] == saved_rows
+    backups.refuse_erased_tenants()
+    wait_until("the drop", lambda: cluster.run_command("tenant", "drop", TENANT).is_ok)
+    cluster.run_step("tenant", "drop", TENANT, "--wait")
+    wait_until("every node's erasure", lambda: not has_unerased_node(cluster))
+    assert list_copies(cluster, f"secret{seed}x") == []
+    backups.check_gaps()
 
 
 def has_unerased_node(cluster):

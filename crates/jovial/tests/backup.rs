@@ -1568,7 +1568,8 @@ async fn read_the_present_of_restored_and_older_sources_without_a_history_versio
     let lease = open_lease(new.addresses()).await;
     close_source(&lease, "acme/dropped", "new").await;
     let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
-    new.run(&["restore", &backup]);
+    new.run_with_input(&["restore", &backup], "").expect_error("already_exists");
+    new.run(&["restore", &backup, "--accept-tenant", "acme"]);
     new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
     let time = lease.client().get_timestamp().await.unwrap().to_string();
     for name in ["acme/dropped", "acme/live"] {

@@ -823,7 +823,7 @@ fn compare_a_table_in_a_repeated_restore_after_a_recovery_has_lost_its_rows() {
     (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster.nodes[voters[0]].kill();
     // The view lacks its input, so `system/restores` keeps the row of the table.
-    let restore = ["restore", backup, "--tenant", "acme"];
+    let restore = ["restore", backup, "--tenant", "acme", "--accept-tenant", "acme"];
     wait_until("the restore to defer its view", || {
         cluster.run_with_input(&restore, "").get_lines()[0].to_string().contains("sales/input")
     });

@@ -182,8 +182,7 @@ fn refuse_to_skip_imported_rows_that_later_writes_have_undone() {
 async fn apply_no_saved_key_again_after_a_restore_that_loads_no_table_of_keys() {
     let mut cluster = TestCluster::start(1);
     let backup = cluster.directory().join("backup").display().to_string();
-    // Only a collection shows that `other` is still the saved tenant.
-    cluster.run(&["collection", "create", "acme/orders", "acme/items", "other/ledger"]);
+    cluster.run(&["collection", "create", "acme/orders", "acme/items"]);
     let address = cluster.allocate_address().unwrap();
     let _process = cluster.spawn(&["session", "--listen", &address]);
     wait_until("the session", || std::net::TcpStream::connect(&address).is_ok());

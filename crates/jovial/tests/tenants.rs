@@ -217,7 +217,7 @@ fn erase_a_tenant_beside_a_continuous_backup() {
 
     let target = TestCluster::start(1);
     target.run(&["restore", directory.to_str().unwrap()]);
-    assert_eq!(list_names(&target, &["tenant", "list"]), ["other"]);
+    assert_eq!(list_names(&target, &["tenant", "list"]), ["other", "system"]);
 }
 
 #[test]

@@ -924,7 +924,7 @@ fn back_up_a_tenant_over_its_quota_only_with_the_credential_of_an_operator() {
     let new = TestCluster::start(1);
     new.run(&["restore", &location]);
     assert_eq!(new.read_keys("t/a"), cluster.read_keys("t/a"));
-    assert_eq!(new.run(&["tenant", "list"])[0]["quota"]["storage_bytes"], 1000);
+    assert_eq!(new.run(&["tenant", "show", "t"])[0]["quota"]["storage_bytes"], 1000);
     assert!(list_names(&new, "other").is_empty());
 }
 

@@ -73,7 +73,7 @@ fn restore_the_quota_of_the_timestamp() {
     cluster.run(&["tenant", "set-quota", "t", "--storage", "2MB"]);
     wait_for_coverage(&start_backup(&cluster, &location), timestamp);
     new.run(&["restore", &location, "--at", &timestamp.to_string()]);
-    let quota = &new.run(&["tenant", "list"])[0]["quota"];
+    let quota = &new.run(&["tenant", "show", "t"])[0]["quota"];
     assert_eq!(quota["storage_bytes"], 1_000_000, "the restore has a later quota");
 }
 

@@ -19,7 +19,8 @@ use crate::{CollectionReference, SYSTEM_TENANT};
 
 /// A view that reads or has read a collection of another tenant, directly or through other views.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CopyRecord {
+pub struct CopyRecord {
+    /// The view's output.
     pub view: CollectionReference,
     /// One of those collections, which stands for all of its tenant.
     pub origin: CollectionReference,
@@ -111,14 +112,45 @@ async fn update_copies(lease: &Lease) -> Result<()> {
     lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
 }
 
+/// Returns the names of the origins of each view that has any, for a backup.
+pub async fn read_view_origins(
+    client: &Client,
+) -> Result<BTreeMap<CollectionId, BTreeSet<String>>> {
+    let mut origins = BTreeMap::<_, BTreeSet<_>>::new();
+    for CopyRecord { view, origin } in list_all_copies(client).await? {
+        origins.entry(view.id).or_default().insert(origin.name);
+    }
+    Ok(origins)
+}
+
+/// Records those of a restore's `copies` that are missing.
+pub async fn add_copies(lease: &Lease, copies: &[CopyRecord]) -> Result<()> {
+    if copies.is_empty() {
+        return Ok(());
+    }
+    let table = ensure_table(lease.client(), get_copies_table_spec()).await?;
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let keys = BTreeSet::from_iter(snapshot.rows(0).map(|row| row.key));
+        for copy in copies.iter().filter(|it| !keys.contains(it.get_key().as_bytes())) {
+            transaction.write(&table, copy.get_key().as_bytes(), &encode_record(copy), 1);
+        }
+        Ok(())
+    };
+    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
+}
+
 /// Lists the copies of the rows of `tenant`. Their views may be hidden, dropped or deleted.
 pub(crate) async fn list_copies(client: &Client, tenant: &str) -> Result<Vec<CopyRecord>> {
+    let mut copies = list_all_copies(client).await?;
+    copies.retain(|it| get_tenant(&it.origin.name) == tenant);
+    Ok(copies)
+}
+
+async fn list_all_copies(client: &Client) -> Result<Vec<CopyRecord>> {
     // A copy is recorded before its definition ends, so this order misses none.
     let records = read_outlines(client, None).await?;
     let recorded = read_records(client, &get_copies_table_spec().name).await?;
-    let mut copies = derive_copies(&records, &recorded);
-    copies.retain(|it| get_tenant(&it.origin.name) == tenant);
-    Ok(copies)
+    Ok(derive_copies(&records, &recorded))
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ mod mirror;
 mod outlines;
 mod replacement;
 mod replica;
+mod restore_record;
 mod retry;
 mod status;
 mod succession;
@@ -40,6 +41,8 @@ pub use catalog::{
 };
 pub use cluster::{ClusterStatus, list_clusters, set_issued_replica_count, set_replica_count};
 pub use controller::run_controller;
+#[doc(hidden)]
+pub use copies::{CopyRecord, add_copies, read_view_origins};
 pub use definition::{
     Assignment, CollectionReference, SYSTEM_TENANT, Succession, ViewDefinition, decode_definitions,
 };
@@ -48,6 +51,8 @@ pub use replacement::{
     begin_issued_replacement, begin_replacement, replace_view, wait_for_replacement,
 };
 pub use replica::ViewState;
+#[doc(hidden)]
+pub use restore_record::{RESTORE_RECORDS_TABLE_NAME, RestoreRecord, read_restore_records};
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;
 pub use tenants::{drop_resolved_tenant, drop_tenant};

@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::calls::{CallerLease, EndedHandles};
-use crate::idempotency::{ErasureTimes, OrphanEnds};
+use crate::idempotency::{ErasureTimes, OrphanEnds, RestoredEnds};
 use crate::limits::{
     CALLER_TIMEOUT, MAX_HANDLES, MAX_LEASES, MAX_LISTINGS, MAX_ORDERED_BYTES, MAX_ORDERED_STREAMS,
     MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS, MAX_RUNNING_VIEW_CALLS, MAX_SAVEPOINT_STATE_BYTES,
@@ -73,6 +73,7 @@ pub struct Session {
     pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
     pub orphan_ends: OrphanEnds,
     pub erasure_times: ErasureTimes,
+    pub restored_ends: RestoredEnds,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
     pub stalls: StallDetector,
@@ -105,6 +106,7 @@ impl Session {
             interrupted_sources: Arc::default(),
             orphan_ends: OrphanEnds::default(),
             erasure_times: ErasureTimes::default(),
+            restored_ends: RestoredEnds::default(),
             detached_calls: TaskTracker::new(),
             stalls: StallDetector::new(Instant::now()),
             lease: watch::Sender::default(),

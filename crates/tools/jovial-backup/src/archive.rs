@@ -55,6 +55,9 @@ pub(crate) struct Manifest {
     /// The ids of `tenants`, and of those that its views read. Release 0.6.0 saved none.
     #[serde(default)]
     pub tenant_ids: BTreeMap<String, TenantId>,
+    /// It is known to have the idempotency keys of every tenant. Release 0.6.0 did not record that.
+    #[serde(default)]
+    pub is_whole_store: bool,
     /// Empty unless the whole store was selected.
     #[serde(default)]
     pub settings: Settings,
@@ -195,6 +198,9 @@ pub(crate) struct ViewRecord {
     /// The indexes of the `inputs` that were dropped, which has stopped the view.
     #[serde(default)]
     pub dropped_inputs: BTreeSet<usize>,
+    /// One collection of each other tenant whose rows the output may have, also from an earlier definition.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub origins: BTreeSet<String>,
 }
 
 /// The bytes of one collection in a part.
@@ -358,7 +364,9 @@ fn decode_manifest(text: &str) -> Result<Manifest> {
     );
     let Envelope { sha256, manifest, .. } = serde_json::from_str(text)?;
     ensure!(compute_sha256(manifest.get()) == sha256, "the manifest fails its checksum");
-    Ok(Manifest { is_legacy: format_version < 4, ..serde_json::from_str(manifest.get())? })
+    let manifest: Manifest = serde_json::from_str(manifest.get())?;
+    let is_whole_store = manifest.is_whole_store || manifest.tenants.len() > 1;
+    Ok(Manifest { is_legacy: format_version < 4, is_whole_store, ..manifest })
 }
 
 pub(crate) struct PartWriter {

@@ -1,6 +1,6 @@
 //! Takes a backup while the store keeps serving.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,9 +10,13 @@ use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
-    Lease, QueryOptions, Quota, ReadTarget, ReadTime, Settings, TenantId, Timestamp, record_stream_losses,
+    Lease, QueryOptions, ReadTarget, ReadTime, Settings, TenantId, TenantState, Timestamp,
+    record_stream_losses,
 };
-use jovial_reconciler::{CollectionReference, DefinitionHistory, ViewDefinition};
+use jovial_proto::control::TenantEntry;
+use jovial_reconciler::{
+    CollectionReference, DefinitionHistory, ViewDefinition, read_view_origins,
+};
 use tokio::time::Instant;
 
 use crate::archive::{
@@ -57,7 +61,7 @@ pub async fn create_backup(
     tenant: Option<&str>,
 ) -> Result<Backup> {
     let client = lease.client();
-    let mut tenants = list_quotas(client, tenant).await?;
+    let earlier_tenants = list_selected_tenants(client, tenant).await?;
     let settings = read_settings(client, tenant).await?;
     create_directory_durably(directory).await?;
     let is_empty = fs::read_dir(directory).await?.next_entry().await?.is_none();
@@ -67,11 +71,10 @@ pub async fn create_backup(
     let (cut, views, input_tenants) = choose_cut_with_views(lease, tenant).await?;
     let (wall_clock, cluster_id) =
         (start_wall_clock + started_at.elapsed(), Some(client.get_cluster_id()));
-    let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
-    let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     // The holds of `cut` keep the tenants of its collections from being erased.
-    let mut tenant_ids = input_tenants;
-    for entry in later_tenants {
+    let later_tenants = list_selected_tenants(client, tenant).await?;
+    let (mut tenants, mut tenant_ids) = (BTreeMap::new(), input_tenants);
+    for entry in earlier_tenants.into_iter().chain(later_tenants) {
         tenants.insert(entry.name.to_string(), entry.quota);
         tenant_ids.insert(entry.name.to_string(), entry.id);
     }
@@ -107,6 +110,7 @@ pub async fn create_backup(
         cluster_id,
         tenants,
         tenant_ids,
+        is_whole_store: tenant.is_none(),
         settings,
         collections,
         views,
@@ -160,19 +164,20 @@ pub(crate) async fn read_settings(
     if tenant.is_some() { Ok(Settings::default()) } else { client.get_settings().await }
 }
 
-pub(crate) async fn list_quotas(
+/// Returns every tenant, or only `tenant`, which must exist and not be dropped.
+async fn list_selected_tenants(
     client: &Client,
     tenant: Option<&str>,
-) -> jovial_client::Result<BTreeMap<String, Quota>> {
-    let entries = client.list_tenants().await?.into_iter().map(|description| description.entry);
-    let entries = entries.filter(|entry| tenant.is_none_or(|tenant| *entry.name == *tenant));
-    let quotas: BTreeMap<_, _> =
-        entries.map(|entry| (entry.name.to_string(), entry.quota)).collect();
-    if let Some(tenant) = tenant.filter(|_| quotas.is_empty()) {
-        let message = format!("tenant does not exist: name={tenant:?}");
-        return Err(Error::new(ErrorKind::NotFound, message));
+) -> jovial_client::Result<Vec<TenantEntry>> {
+    let mut entries = Vec::from_iter(client.list_tenants().await?.into_iter().map(|it| it.entry));
+    if let Some(tenant) = tenant {
+        entries.retain(|entry| *entry.name == *tenant && entry.state == TenantState::Active);
+        if entries.is_empty() {
+            let message = format!("tenant does not exist, or is dropped: name={tenant:?}");
+            return Err(Error::new(ErrorKind::NotFound, message));
+        }
     }
-    Ok(quotas)
+    Ok(entries)
 }
 
 /// Returns a cut, the views that have their output in it, and the tenants of their inputs outside it.
@@ -222,7 +227,8 @@ async fn choose_cut_with_views(
             present.insert(entry.id, Some(entry.name));
         }
         if is_exact {
-            return Ok((cut, convert_views(views, &present), input_tenants));
+            let origins = read_view_origins(client).await?;
+            return Ok((cut, convert_views(views, &present, &origins), input_tenants));
         } else if Instant::now() > *deadline.get_or_insert(Instant::now() + client.timeout()) {
             let message = "an input that a view has in another tenant is being renamed";
             return Err(Error::new(ErrorKind::Unavailable, message).into());
@@ -235,6 +241,7 @@ async fn choose_cut_with_views(
 pub(crate) fn convert_views(
     views: Vec<ViewDefinition>,
     present: &BTreeMap<CollectionId, Option<Arc<str>>>,
+    origins: &BTreeMap<CollectionId, BTreeSet<String>>,
 ) -> Vec<ViewRecord> {
     let get_name = |CollectionReference { id, name }| {
         present.get(&id).and_then(Option::as_deref).map_or(name, str::to_owned)
@@ -243,7 +250,8 @@ pub(crate) fn convert_views(
         let dropped_inputs =
             (0..inputs.len()).filter(|index| !present.contains_key(&inputs[*index].id)).collect();
         let inputs = inputs.into_iter().map(get_name).collect();
-        ViewRecord { name: get_name(output), cluster, plan, inputs, dropped_inputs }
+        let origins = origins.get(&output.id).cloned().unwrap_or_default();
+        ViewRecord { name: get_name(output), cluster, plan, inputs, dropped_inputs, origins }
     };
     views.into_iter().map(convert_view).collect()
 }

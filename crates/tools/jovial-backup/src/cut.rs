@@ -95,7 +95,7 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
 /// Returns false for the system tables whose rows mean nothing in another cluster.
 pub(crate) fn is_backed_up(name: &str) -> bool {
     !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
-        if matches!(name, "views" | "copies" | "idempotency" | "restores" | "restored_tenants") || name.starts_with("assignments.") || name.starts_with("replicas."))
+        if matches!(name, "views" | "copies" | "idempotency" | "restores" | "restored_tenants" | "restore_records") || name.starts_with("assignments.") || name.starts_with("replicas."))
 }
 
 /// Adds those of `sinces` that still exist to `hold`, and returns them.

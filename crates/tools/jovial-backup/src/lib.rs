@@ -26,6 +26,7 @@ mod names;
 mod publication;
 mod restore;
 mod restore_progress;
+mod restore_records;
 mod row_file;
 mod saved_keys;
 mod skipped_rows;

@@ -44,7 +44,7 @@ impl RestoredCollection {
 /// Returns each collection that was not the first of its publication, with the timestamps at which that
 /// was incomplete.
 ///
-/// Restores run one at a time, and publish after their last write, so such a write separates two
+/// It is for the restores of release 0.6.0, which wrote no record. Restores run one at a time, and publish after their last write, so such a write separates two
 /// publications. Two without a known write between them count as one, which only widens an interval.
 pub(crate) fn find_partial_intervals(
     mut collections: Vec<RestoredCollection>,

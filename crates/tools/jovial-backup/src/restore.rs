@@ -18,7 +18,8 @@ use jovial_client::{
 };
 use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{
-    CollectionReference, ViewDefinition, define_views, list_views, repair_views,
+    CollectionReference, CopyRecord, RestoreRecord, ViewDefinition, add_copies, define_views,
+    list_views, repair_views,
 };
 use jovial_types::ClusterVersion;
 
@@ -27,14 +28,16 @@ use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
 use crate::idempotency::{
-    is_idempotency_table, is_kept_key_table, is_saved_key_table, mark_superseded_keys,
+    has_idempotency_name, is_idempotency_table, is_kept_key_table, is_saved_key_table,
+    mark_superseded_keys,
 };
 use crate::import::{
-    PROGRESS_TABLE_NAME, add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys,
-    restore_import_progress, retract_obsolete_progress,
+    PROGRESS_TABLE_NAME, add_missing_legacy_rows, has_progress_name, is_progress_table,
+    mark_restored_legacy_keys, restore_import_progress, retract_obsolete_progress,
 };
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
+use crate::restore_records::{build_record, write_record};
 use crate::saved_keys::{OmittedKeys, add_saved_keys};
 use crate::tenant_identity::{TenantMatches, get_tenant};
 
@@ -88,6 +91,20 @@ pub(crate) fn estimate_floor(
     Ok(min_timestamp.unwrap_or_default().max(estimate + CLOCK_MARGIN))
 }
 
+/// Fails with `invalid` if `new_name` is one whose rows the services interpret, and `name` is not of its kind.
+fn check_new_name(name: &str, new_name: &str) -> Result<(), Error> {
+    let is_reserved = (get_tenant(new_name) == jovial_reconciler::SYSTEM_TENANT
+        && new_name != name)
+        || (has_idempotency_name(new_name) && !has_idempotency_name(name))
+        || (has_progress_name(new_name) && !has_progress_name(name));
+    if is_reserved {
+        let message =
+            format!("the name is reserved, so choose another for `--as`: name={new_name:?}");
+        return Err(Error::invalid(message));
+    }
+    Ok(())
+}
+
 impl Backup {
     /// Lets a restore take the store's `tenant` for the backup's, although it has no evidence of that.
     pub fn accept_tenant(&mut self, tenant: &str) -> Result<()> {
@@ -102,6 +119,7 @@ impl Backup {
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
+        check_new_name(&format!("{tenant}/"), &format!("{new_name}/"))?;
         self.manifest.settings = Settings::default();
         self.manifest.is_tenant_renamed = new_name != tenant;
         let Manifest { tenants, collections, views, omitted_keys, .. } = &mut self.manifest;
@@ -143,6 +161,7 @@ impl Backup {
     /// with another name becomes a source that has its saved output.
     pub fn select_collection(&mut self, name: &str, new_name: &str) -> Result<()> {
         let prefix = format!("{}/", split_collection_name(new_name)?.0);
+        check_new_name(name, new_name)?;
         self.manifest.settings = Settings::default();
         let Manifest { tenants, collections, views, timestamp, omitted_keys, .. } =
             &mut self.manifest;
@@ -208,8 +227,9 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
         let destinations = restore.prepare_destinations(&missing).await?;
-        tenants.record_identities(missing.iter().map(|it| get_tenant(&it.name))).await?;
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
+        tenants.check_hidden_collections(&collections).await?;
+        tenants.record_identities(collections.iter().map(|it| get_tenant(it.name()))).await?;
         progress.read_history_versions(&collections).await?;
         let mut origins =
             Vec::from_iter(destinations.iter().map(|it| (it.collection.id(), it.record.origin)));
@@ -246,12 +266,30 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             progress.update(&restored, true).await?;
         }
         mark_superseded_keys(&leadership, backup, &collections).await?;
-        add_saved_keys(&leadership, backup, &collections, &tenants).await?;
+        let lacking_tenants = add_saved_keys(&leadership, backup, &collections, &tenants).await?;
+        Box::pin(add_copies(&leadership, &list_copies(backup, &collections))).await?;
         let quotas = restore.select_quotas(&tenants).await?;
         restore.restore_settings().await?;
+        let has_views =
+            restore.iter_undefined_views().any(|it| !deferred_views.contains_key(&*it.name));
+        let mut record =
+            RestoreRecord { has_views, ..build_record(backup, &collections, lacking_tenants) };
+        if !collections.is_empty() {
+            record.restored_at = client.get_timestamp().await?;
+            write_record(&leadership, None, &record).await?;
+        }
         client.publish_restored_collections(epoch, &collections, quotas.clone()).await?;
         tenants.record_identities(quotas.iter().map(|(name, _)| name.as_str())).await?;
         restore.restore_views(&collections, &deferred_views).await?;
+        if has_views && !collections.is_empty() {
+            let defined_at = Some(client.get_timestamp().await?);
+            write_record(
+                &leadership,
+                Some(&record),
+                &RestoreRecord { defined_at, ..record.clone() },
+            )
+            .await?;
+        }
         let input_tenants = deferred_views.values().map(|input| get_tenant(input));
         let unmatched = BTreeSet::from_iter(input_tenants.filter(|it| tenants.is_unmatched(it)));
         ensure!(
@@ -269,6 +307,20 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         Ok(progress.update(&restored, false).await?)
     };
     result.await.map_err(|error| mark_incomplete("restore", &error))
+}
+
+/// Returns the origins of the views among `loaded`, so that a drop of their tenants still finds them.
+fn list_copies(backup: &Backup, loaded: &[Collection]) -> Vec<CopyRecord> {
+    let ids = HashMap::<_, _>::from_iter(loaded.iter().map(|it| (it.name(), it.id())));
+    let mut copies = Vec::new();
+    for ViewRecord { name, origins, .. } in &backup.manifest.views {
+        let Some(&id) = ids.get(name.as_str()) else { continue };
+        copies.extend(origins.iter().map(|origin| CopyRecord {
+            view: CollectionReference { id, name: name.clone() },
+            origin: CollectionReference { id: DROPPED_INPUT_ID, name: origin.clone() },
+        }));
+    }
+    copies
 }
 
 /// The hidden collection that receives `record`.

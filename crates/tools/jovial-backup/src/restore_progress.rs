@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime,
-    Result,
+    Result, Timestamp,
 };
 use jovial_proto::control::{LeaseDescription, LeaseState};
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
@@ -29,6 +29,16 @@ fn get_table_spec() -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/restores"))
 }
 
+/// Returns whether a restore that had begun by `timestamp` still runs.
+pub(crate) async fn is_restore_running(client: &Client, timestamp: Timestamp) -> Result<bool> {
+    let is_restore = |lease: &LeaseDescription| {
+        lease.election.as_ref().is_some_and(|(_, role, _)| role == ROLE)
+            && lease.state != LeaseState::Ended
+            && lease.opened_at <= timestamp
+    };
+    Ok(client.list_leases(&[]).await?.iter().any(is_restore))
+}
+
 /// Returns whether a running restore may have published a part of `cut`, and not yet defined its views.
 /// It is false for a credential that may not read the progress.
 pub(crate) async fn has_unfinished_restore(client: &Client, cut: &Cut) -> Result<bool> {
@@ -42,15 +52,10 @@ pub(crate) async fn has_unfinished_restore(client: &Client, cut: &Cut) -> Result
     let keys = HashSet::<_>::from_iter(snapshot.rows(0).map(|row| row.key));
     let listed =
         cut.collections.iter().filter(|(it, _)| keys.contains(it.id().to_string().as_bytes()));
-    if let Some(published_at) = listed.map(|(_, it)| it.created_at).max() {
-        let is_publisher = |lease: &LeaseDescription| {
-            lease.election.as_ref().is_some_and(|(_, role, _)| role == ROLE)
-                && lease.state != LeaseState::Ended
-                && lease.opened_at <= published_at
-        };
-        if client.list_leases(&[]).await?.iter().any(is_publisher) {
-            return Ok(true);
-        }
+    if let Some(published_at) = listed.map(|(_, it)| it.created_at).max()
+        && is_restore_running(client, published_at).await?
+    {
+        return Ok(true);
     }
     // It may have finished since the cut.
     Ok(client.describe_collection(&table).await?.last_write > cut.timestamp)

@@ -2,7 +2,7 @@
 //!
 //! A restored table has the rows of the saved keys that wrote it. Without those keys, a repeat would apply again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use jovial_client::{
     Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, Result, Row, Timestamp,
@@ -34,12 +34,14 @@ impl OmittedKeys {
 
 /// Adds every saved key that a selected, live table of keys lacks, and each omitted key whose commit
 /// may have written one of the selected tables. Call it before `restored` are published.
+///
+/// Returns the tenants whose saved keys it has left out.
 pub(crate) async fn add_saved_keys(
     lease: &Lease,
     backup: &Backup,
     restored: &[Collection],
     tenants: &TenantMatches<'_>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<BTreeSet<String>> {
     let (client, manifest) = (lease.client(), &backup.manifest);
     let restored_names = HashSet::<_>::from_iter(restored.iter().map(Collection::name));
     let visible = client.list_collections(None).await?;
@@ -76,7 +78,8 @@ pub(crate) async fn add_saved_keys(
     let names =
         HashSet::<_>::from_iter(tables.clone().map(|it| saved_name.as_ref().unwrap_or(&it.name)));
     let ids = HashSet::<_>::from_iter(tables.filter_map(|it| Some(it.origin?.id)));
-    let Some(tenant) = names.iter().next().map(|name| get_tenant(name)) else { return Ok(()) };
+    let mut lacking = BTreeSet::new();
+    let Some(tenant) = names.iter().next().map(|name| get_tenant(name)) else { return Ok(lacking) };
     for record in omitted {
         let key_tenant = get_tenant(&record.name);
         let has_written = |saved: &CommitRecord| {
@@ -90,16 +93,22 @@ pub(crate) async fn add_saved_keys(
             decode_commit(row.value).filter(has_written)?;
             set_field(row.value, SUPERSEDED_FIELD, true.into())
         };
-        if is_complete(record).await? || (key_tenant != tenant && !tenants.is_matched(key_tenant)) {
+        if is_complete(record).await? {
+            continue;
+        } else if key_tenant != tenant && !tenants.is_matched(key_tenant) {
+            lacking.insert(key_tenant.to_owned());
             continue;
         }
         // A damaged table of keys must not make the tables of every tenant unrestorable.
         match backup.verify_collection(record).await {
             Ok(()) => copy_keys(lease, backup, record, convert_row).await?,
-            Err(error) => tracing::warn!("a repeat with a saved key may apply again: {error:#}"),
+            Err(error) => {
+                tracing::warn!("cannot add the saved keys: {error:#}");
+                lacking.insert(key_tenant.to_owned());
+            }
         }
     }
-    Ok(())
+    Ok(lacking)
 }
 
 /// Gives the live table of `record` each saved row for which `convert_row` returns a value. It creates that table

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -60,28 +61,84 @@ fn read_run(file: File) -> Entries {
     Box::new(std::iter::from_fn(move || read_entry().transpose()))
 }
 
+/// An [`Entry`] whose key and value are adjacent in [`Buffer::bytes`].
+struct BufferedEntry {
+    collection_index: usize,
+    timestamp: Timestamp,
+    key: Range<usize>,
+    value_end: usize,
+    diff: i128,
+    inserted_at: Timestamp,
+}
+
+/// Two allocations that never grow. One for each row, or a growing one, left the process with three times
+/// the buffered bytes, because the allocator keeps freed memory.
+struct Buffer {
+    entries: Vec<BufferedEntry>,
+    bytes: Vec<u8>,
+}
+
+impl Buffer {
+    fn sort_entries(&mut self) {
+        let get_row = |it: &BufferedEntry| {
+            let (key, value) = (&self.bytes[it.key.clone()], &self.bytes[it.key.end..it.value_end]);
+            (it.collection_index, it.timestamp, key, value)
+        };
+        self.entries.sort_unstable_by(|left, right| get_row(left).cmp(&get_row(right)));
+    }
+
+    fn get_entry(&self, index: usize) -> Entry {
+        let BufferedEntry { collection_index, timestamp, ref key, value_end, diff, inserted_at } =
+            self.entries[index];
+        let (key, value) =
+            (self.bytes[key.clone()].to_vec(), self.bytes[key.end..value_end].to_vec());
+        Entry { collection_index, timestamp, key, value, diff, inserted_at }
+    }
+}
+
 pub(crate) struct Sorter {
     directory: PathBuf,
-    max_buffered_bytes: usize,
-    buffer: Vec<Entry>,
-    buffered_bytes: usize,
+    buffer: Buffer,
     runs: Vec<File>,
 }
 
 impl Sorter {
     pub fn new(directory: &Path, max_buffered_bytes: usize) -> Self {
-        let (buffer, runs) = (Vec::new(), Vec::new());
-        Self { directory: directory.into(), max_buffered_bytes, buffer, buffered_bytes: 0, runs }
+        let entries = Vec::with_capacity(max_buffered_bytes / 2 / size_of::<BufferedEntry>());
+        let buffer = Buffer { entries, bytes: Vec::with_capacity(max_buffered_bytes / 2) };
+        Self { directory: directory.into(), buffer, runs: Vec::new() }
     }
 
     pub fn push(&mut self, entry: Entry) -> Result<()> {
-        self.buffered_bytes += 2 * size_of::<Entry>() + entry.key.len() + entry.value.len();
-        self.buffer.push(entry);
-        if self.buffered_bytes < self.max_buffered_bytes {
-            return Ok(());
+        let Entry { collection_index, timestamp, key, value, diff, inserted_at } = entry;
+        let Buffer { entries, bytes } = &self.buffer;
+        if entries.len() == entries.capacity()
+            || bytes.len() + key.len() + value.len() > bytes.capacity()
+        {
+            self.write_run()?;
         }
+        let Buffer { entries, bytes } = &mut self.buffer;
+        let start = bytes.len();
+        bytes.extend_from_slice(&key);
+        bytes.extend_from_slice(&value);
+        let (key, value_end) = (start..start + key.len(), bytes.len());
+        entries.push(BufferedEntry {
+            collection_index,
+            timestamp,
+            key,
+            value_end,
+            diff,
+            inserted_at,
+        });
+        Ok(())
+    }
+
+    fn write_run(&mut self) -> Result<()> {
+        let buffer = &mut self.buffer;
+        buffer.sort_entries();
         let mut writer = BufWriter::new(tempfile::tempfile_in(&self.directory)?);
-        for entry in consolidate(self.take_buffer()) {
+        for entry in consolidate((0..buffer.entries.len()).map(|index| Ok(buffer.get_entry(index))))
+        {
             let encoded = postcard::to_stdvec(&entry?)?;
             writer.write_all(&u32::try_from(encoded.len())?.to_be_bytes())?;
             writer.write_all(&encoded)?;
@@ -89,19 +146,18 @@ impl Sorter {
         let mut file = writer.into_inner()?;
         file.rewind()?;
         self.runs.push(file);
+        buffer.entries.clear();
+        buffer.bytes.clear();
         Ok(())
     }
 
-    fn take_buffer(&mut self) -> Entries {
-        self.buffered_bytes = 0;
-        self.buffer.sort_unstable();
-        Box::new(std::mem::take(&mut self.buffer).into_iter().map(Ok))
-    }
-
     /// Returns one entry for each row whose sum is not 0, in order.
-    pub fn finish(mut self) -> impl Iterator<Item = Result<Entry>> {
-        let buffer = self.take_buffer();
-        let runs = self.runs.into_iter().map(read_run).chain([buffer]);
+    pub fn finish(self) -> impl Iterator<Item = Result<Entry>> {
+        let Self { mut buffer, runs, .. } = self;
+        buffer.sort_entries();
+        let buffered: Entries =
+            Box::new((0..buffer.entries.len()).map(move |index| Ok(buffer.get_entry(index))));
+        let runs = runs.into_iter().map(read_run).chain([buffered]);
         let merged = runs.kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
         consolidate(merged).filter_ok(|entry| entry.diff != 0)
     }
@@ -126,6 +182,7 @@ mod tests {
                 .push(Entry { collection_index: 0, timestamp, key, value, diff, inserted_at })
                 .unwrap();
         }
+        assert!(sorter.buffer.bytes.capacity() <= 2048);
         expected.retain(|_, (count, _)| *count != 0);
         assert!(sorter.runs.len() > 10 && (1..101).contains(&expected.len()));
         let actual = sorter.finish().map(Result::unwrap);

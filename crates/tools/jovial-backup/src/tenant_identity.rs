@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use jovial_client::{
-    Client, Collection, CollectionSpec, Error, ErrorKind, Lease, ReadTarget, ReadTime, Result,
-    TenantId, TenantState,
+    Client, Collection, CollectionSpec, Error, ErrorKind, Lease, Quota, ReadTarget, ReadTime,
+    Result, TenantId, TenantState,
 };
 use jovial_proto::control::TenantEntry;
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
@@ -72,7 +72,7 @@ async fn read_records(client: &Client) -> Result<BTreeMap<TenantId, Identities>>
 
 impl Manifest {
     /// Returns the tenants that a restore writes under their saved names.
-    fn list_unrenamed_tenants(&self) -> BTreeSet<&str> {
+    pub fn list_unrenamed_tenants(&self) -> BTreeSet<&str> {
         let saved_tenant = self.omitted_keys.saved_name.as_deref().map(get_tenant);
         let records = self.collections.iter().map(|it| (get_tenant(&it.name), it.is_renamed));
         let quotas = self.tenants.keys().map(|name| (name.as_str(), self.is_tenant_renamed));
@@ -224,13 +224,45 @@ impl<'a> TenantMatches<'a> {
         Err(Error::new(ErrorKind::AlreadyExists, message))
     }
 
+    /// Fails if a tenant of the `hidden` collections is not the one that [`Self::check_destinations`] has seen,
+    /// and was not created with them. It first drops that tenant's, so that no repeat continues them.
+    pub async fn check_hidden_collections(&self, hidden: &[Collection]) -> Result<()> {
+        let client = self.lease.client();
+        let (current, visible) =
+            (list_tenants(client).await?, client.list_collections(None).await?);
+        let first_id = hidden.iter().map(Collection::id).min();
+        let earlier = visible.iter().filter(|it| Some(it.id()) < first_id);
+        let earlier = BTreeSet::from_iter(earlier.map(|it| get_tenant(it.name())));
+        let unrenamed = self.manifest.list_unrenamed_tenants();
+        let is_other = |name: &str| match (self.live.get(name), current.get(name)) {
+            (Some(live), Some(entry)) if live.id == entry.id => false,
+            (Some(_), _) => true,
+            (None, entry) => {
+                earlier.contains(name) || entry.is_some_and(|it| it.quota != Quota::default())
+            }
+        };
+        let mut misplaced = hidden.to_vec();
+        misplaced.retain(|it| {
+            let name = get_tenant(it.name());
+            name != SYSTEM_TENANT && unrenamed.contains(name) && is_other(name)
+        });
+        let Some(first) = misplaced.first() else { return Ok(()) };
+        client.drop_collections(&misplaced).await?;
+        let message = format!(
+            "a tenant was created or erased as the restore began: tenant={:?}",
+            get_tenant(first.name())
+        );
+        Err(Error::new(ErrorKind::AlreadyExists, message))
+    }
+
     /// Records the saved identity of the matched tenants that the restore writes, and of `created`,
     /// which it may have created under their saved names. Call it before a tenant's collections are published.
     pub async fn record_identities(&mut self, created: impl Iterator<Item = &str>) -> Result<()> {
         let (client, unrenamed) = (self.lease.client(), self.manifest.list_unrenamed_tenants());
         let created = created.filter(|it| !self.live.contains_key(*it) && unrenamed.contains(it));
         let created = BTreeSet::from_iter(created);
-        let current = if created.is_empty() { BTreeMap::new() } else { list_tenants(client).await? };
+        let current =
+            if created.is_empty() { BTreeMap::new() } else { list_tenants(client).await? };
         let matched = self.matched.iter().map(String::as_str);
         let matched = matched
             .filter(|it| unrenamed.contains(it) || self.manifest.accepted_tenants.contains(*it));

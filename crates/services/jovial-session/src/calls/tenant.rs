@@ -7,12 +7,15 @@ use jovial_api as api;
 use jovial_client::diagnosis::format_variant;
 use jovial_client::{
     Client, ErasureProgress, Error, ErrorKind, Result, TenantDescription, TenantId, TenantState,
+    Timestamp,
 };
 
 use crate::access::Caller;
 use crate::session::{Session, translate_fenced};
 
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// An erasure's time comes from the nodes' reports, and its entry may wait for an election.
+const MAX_ERASURE_TIME_LAG: Duration = Duration::from_secs(30);
 
 /// Returns `not_found` once one of `tenants` is dropped. The hold of a slow read would delay its erasure.
 pub(super) async fn wait_for_tenant_drop(client: &Client, tenants: &BTreeSet<String>) -> Error {
@@ -58,14 +61,7 @@ impl Session {
         // The end of the call stops this, so a change that runs late drops no later tenant.
         let id = self.client.describe_tenant(&request.tenant).await?.entry.id;
         if let Some(issued_at) = request.issued_at {
-            let erasures = self.client.get_tenant_details(&request.tenant).await?.erasures;
-            if let Some((_, erased_at)) = erasures.iter().flatten().find(|it| it.1.0 > issued_at) {
-                let message = format!(
-                    "a tenant of this name has been erased since the call was issued: \
-                     issued_at={issued_at}, erased_at={erased_at}"
-                );
-                return Err(Error::new(ErrorKind::Conflict, message));
-            }
+            self.check_tenant_issue_time(&request.tenant, Timestamp(issued_at)).await?;
         }
         let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let client = self.client.clone();
@@ -76,6 +72,28 @@ impl Session {
         };
         self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropTenantResponse { tenant_id: id.0 })
+    }
+
+    /// Fails with `conflict` if an erased tenant may have had the name `tenant` at `issued_at`.
+    async fn check_tenant_issue_time(&self, tenant: &str, issued_at: Timestamp) -> Result<()> {
+        let erasures = self.client.get_tenant_details(tenant).await?.erasures.unwrap_or_default();
+        let Some(&(_, erased_at)) = erasures.last() else { return Ok(()) };
+        let mut is_later = erased_at > issued_at;
+        // The erasure may have lasted beyond its time, but not beyond the creation of a later collection.
+        if !is_later
+            && issued_at < erased_at + MAX_ERASURE_TIME_LAG
+            && let Some(oldest) = self.client.list_collections(Some(tenant)).await?.iter().min()
+        {
+            is_later = self.client.describe_collection(oldest).await?.created_at > issued_at;
+        }
+        if is_later {
+            let message = format!(
+                "a tenant of this name has been erased since the call was issued: \
+                 issued_at={issued_at}, erased_at={erased_at}"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        Ok(())
     }
 
     pub async fn get_erasure(

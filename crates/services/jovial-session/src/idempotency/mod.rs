@@ -10,7 +10,7 @@
 //! attempt depend on that row, so the key stays usable.
 //!
 //! A row has the names and the ids of the tables that its commit wrote. It counts as a commit only
-//! while they have it, which `histories` checks. `orphans` checks that a missing row was not lost.
+//! while they have it, which `histories` checks. `orphans` and `restores` check that a missing row was not lost.
 //!
 //! The store replaces the `null` at the end of a new row with the commit timestamp. In a row of
 //! release 0.4.0 or earlier, that is only the timestamp of the row's update, which the elected session
@@ -21,6 +21,7 @@ mod erasures;
 mod expiry;
 mod histories;
 mod orphans;
+mod restores;
 mod timestamps;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 pub use self::erasures::ErasureTimes;
 pub use self::expiry::expire_keys;
 pub use self::orphans::OrphanEnds;
+pub use self::restores::RestoredEnds;
 use crate::access::Caller;
 use crate::calls::retry_stale_names;
 use crate::session::Session;

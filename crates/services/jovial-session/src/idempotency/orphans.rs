@@ -53,6 +53,10 @@ impl IdempotencyKey<'_> {
         tables: Option<&[&Collection]>,
         created_at: Timestamp,
     ) -> Result<()> {
+        match tables {
+            Some(tables) => self.check_restored_tables(tables, created_at).await?,
+            None => self.check_restored_tenants().await?,
+        }
         let (client, cache) = (self.lease.client(), &self.session.orphan_ends);
         let key_table = &self.targets[0].collection;
         let is_unaffected = |table: Option<&Collection>| {
@@ -123,7 +127,7 @@ impl IdempotencyKey<'_> {
     }
 }
 
-fn build_orphan_error(table_name: &str, orphan_end: Timestamp) -> Error {
+pub(super) fn build_orphan_error(table_name: &str, orphan_end: Timestamp) -> Error {
     let message = format!(
         "a forced recovery or a restore may have lost the idempotency_key and kept its rows in {table_name}. Read the \
          rows, and commit the missing ones with a new key and a key_created_at of at least lost_until: \

@@ -99,6 +99,8 @@ pub(super) enum Action {
     RecoverAboveCollection(CollectionId, Option<Topology>),
     /// From stored version 6.
     AddWrites(Vec<WriteReport>),
+    /// Replaces `FinishErasure` from stored version 6, with the highest timestamp that a node has reported.
+    FinishErasureAt(Timestamp, Vec<NodeId>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -263,9 +265,13 @@ impl CatalogState {
             }
             Action::FinishErasure { unerased_nodes } => {
                 if version >= StoredVersion::V6 {
-                    self.record_erased_tenants(timestamp);
+                    self.record_erased_tenants(self.view.erasure().timestamp);
                 }
-                self.erase_used_names();
+                let change = self.finish_erasure(unerased_nodes);
+                self.commit_change(timestamp, None, change);
+            }
+            Action::FinishErasureAt(erased_at, unerased_nodes) => {
+                self.record_erased_tenants(erased_at);
                 let change = self.finish_erasure(unerased_nodes);
                 self.commit_change(timestamp, None, change);
             }

@@ -36,6 +36,7 @@ const MAX_ERASED_TENANTS: usize = 4096;
 pub(super) struct ErasedTenant {
     id: TenantId,
     name: Arc<str>,
+    /// A time of the timeline, about one report before the tenant's removal.
     erased_at: Timestamp,
 }
 
@@ -72,7 +73,12 @@ impl ErasurePlanner {
             self.reported_since = erasing_nodes.is_empty().then(|| reported_since.unwrap_or(now));
             let is_confirmed =
                 self.reported_since.is_some_and(|it| now >= it + CONFIRMATION_PERIOD);
-            is_confirmed.then_some(Action::FinishErasure { unerased_nodes: silent_nodes })
+            is_confirmed.then(|| {
+                match view.topology().get_cluster_version() >= ClusterVersion::V7 {
+                    true => Action::FinishErasureAt(health.published, silent_nodes),
+                    false => Action::FinishErasure { unerased_nodes: silent_nodes },
+                }
+            })
         } else if !finished.is_empty() {
             Some(Action::ClearUnerasedNodes(finished))
         } else {
@@ -195,10 +201,7 @@ impl CatalogState {
     }
 
     /// Records the tenants that `finish_erasure` is about to remove.
-    pub(super) fn record_erased_tenants(&mut self, system_time: Timestamp) {
-        // Callers compare it with the timeline, which a slow clock trails. The mark is at most one
-        // report old at the drop, and the confirmation has passed since.
-        let erased_at = system_time.max(self.view.erasure().timestamp + CONFIRMATION_PERIOD);
+    pub(super) fn record_erased_tenants(&mut self, erased_at: Timestamp) {
         let erasing =
             self.view.iter_dropped_tenants().filter(|it| it.state == TenantState::Erasing);
         let erased = erasing.map(|it| ErasedTenant { id: it.id, name: it.name.clone(), erased_at });
@@ -207,6 +210,7 @@ impl CatalogState {
     }
 
     pub(super) fn finish_erasure(&mut self, unerased_nodes: Vec<NodeId>) -> Change {
+        self.erase_used_names();
         let mut change = Change::default();
         for tenant in self.view.iter_dropped_tenants().filter(|it| it.state == TenantState::Erasing)
         {

@@ -12,6 +12,7 @@ use super::placement::{PARTITIONS_PER_NODE, ReplicaCounts};
 use super::recovery::Reconciliation;
 use super::reports::CollectionReports;
 use super::state::{Action, Command, MAX_OUTCOMES, Maintenance};
+use super::tenants::ErasurePlanner;
 use super::{CatalogState, CatalogView, DEFAULT_REBUILD_DELAY};
 use crate::Monotonic;
 use crate::control::{
@@ -490,6 +491,28 @@ fn mark_only_reused_names_as_having_predecessors() {
     assert_eq!(Vec::from_iter(entries.iter().map(|it| it.predecessor)), expected);
     catalog.apply(Action::Recover).unwrap();
     assert_eq!(catalog.create(&["t/lost"]).unwrap()[0].predecessor, Predecessor::Unrecorded);
+}
+
+#[test]
+fn date_an_erasure_by_the_timeline_whatever_the_leaders_clock() {
+    let (hour, published) = (Duration::from_secs(3600), NOW + Duration::from_secs(20));
+    for leader_clock in [NOW - hour, NOW + hour] {
+        let mut catalog = TestCatalog::with_zones(&[""]);
+        let entry = catalog.create(&["t/a"]).unwrap().remove(0);
+        catalog.drop_and_remove(entry.id);
+        catalog.mutate(CatalogMutation::DropTenant(entry.tenant)).unwrap();
+        catalog.apply(Action::BeginErasure(NOW)).unwrap();
+        let (mut planner, start) = (ErasurePlanner::default(), Monotonic::ZERO);
+        let mut health = ClusterHealth::new(DEFAULT_REBUILD_DELAY);
+        health.update_nodes(start, catalog.state.view.topology());
+        health.published = published;
+        // The only node is silent by then.
+        assert!(planner.plan_action(start + hour, &catalog.state, &health).is_none());
+        let action = planner.plan_action(start + 2 * hour, &catalog.state, &health).unwrap();
+        catalog.apply_at(leader_clock, action);
+        let details = catalog.state.describe_tenant(start, &health, "t");
+        assert_eq!(details.erasures, Some(vec![(entry.tenant, published)]));
+    }
 }
 
 #[test]

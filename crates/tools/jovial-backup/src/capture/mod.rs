@@ -16,6 +16,7 @@ mod gaps;
 mod holds;
 mod planner;
 mod range_savepoints;
+mod restores;
 mod savepoints;
 mod scan;
 mod state;

@@ -13,6 +13,7 @@ use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind,
     Result, Timestamp,
 };
+use jovial_reconciler::read_view_origins;
 use tokio::time::Instant;
 
 use super::Capture;
@@ -23,7 +24,6 @@ use super::state::{CollectionState, State};
 use crate::backup::{find_last_readable, skip_gaps};
 use crate::cut::VIEWS_TABLE_NAME;
 use crate::idempotency::has_idempotency_name;
-use crate::publication::{RestoredCollection, find_partial_intervals};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOST_HISTORY: &str = "was compacted, or lost in a recovery, before the backup read it";
@@ -32,7 +32,7 @@ pub(super) struct Planner<'a> {
     pub client: &'a Client,
     pub capture: &'a Capture,
     pub state: State,
-    gaps: GapBuilder,
+    pub gaps: GapBuilder,
     /// The last timestamp of the segment.
     timestamp: Timestamp,
     deadline: Instant,
@@ -71,10 +71,16 @@ pub(super) async fn plan_segment(capture: &Capture, previous: &State) -> Result<
     let described = planner.describe_when_closed(collections).await?;
     if let Some((_, views)) = described.iter().find(|(it, _)| it.name() == VIEWS_TABLE_NAME) {
         planner.hold_foreign_inputs(views).await?;
+        // A view keeps an origin until it is deleted, so the present ones cover the segment.
+        if views.last_write >= planner.state.start || capture.is_resuming() {
+            let mut origins = read_view_origins(client).await?;
+            origins.retain(|id, _| planner.state.collections.contains_key(id));
+            planner.state.view_origins.extend(origins);
+        }
     }
     planner.read_foreign_drops().await?;
     planner.read_origins(&described).await?;
-    planner.mark_partial_publications(&described);
+    planner.mark_partial_restores(&described).await?;
     if !planner.state.has_change_logs {
         planner.read_cached_metadata(&described).await?;
     }
@@ -181,20 +187,6 @@ impl Planner<'_> {
             }
             let Some(behind) = collections.first() else { return Ok(described) };
             self.wait_to_retry(|| format!("{behind} has not reached {}", self.timestamp)).await?;
-        }
-    }
-
-    /// Marks the timestamps that have only a part of a restore. The catalog shows all its collections at once.
-    fn mark_partial_publications(&mut self, described: &[(Collection, CollectionDescription)]) {
-        let is_new = |(collection, it): &&(Collection, CollectionDescription)| {
-            self.state.collections[&collection.id()].created_at != it.created_at
-        };
-        let new = described.iter().filter(is_new);
-        let restored = new.filter_map(|(collection, it)| RestoredCollection::new(collection, it));
-        for (id, Range { start, end }) in find_partial_intervals(restored.collect()) {
-            let name = self.state.collections[&id].get_name_at(start);
-            let problem = "was published later than other collections of its restore";
-            self.gaps.add_gap((id, name), (start.max(self.state.start), end), problem);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The catalog and the frontiers of a store at the end of a segment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +63,9 @@ pub(crate) struct State {
     /// The tenant of each of `collections` and `foreign_collections`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tenant_ids: BTreeMap<CollectionId, TenantId>,
+    /// See `ViewRecord::origins`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub view_origins: BTreeMap<CollectionId, BTreeSet<String>>,
     /// The saved updates of a source are those below this.
     pub source_uppers: BTreeMap<CollectionId, Timestamp>,
     /// The upper that a source had at each timestamp, while that was an offset or ahead of the present.
@@ -282,6 +285,7 @@ impl State {
                 || self.foreign_collections.contains_key(id)
                 || self.foreign_changes.contains_key(id)
         });
+        self.view_origins.retain(|id, _| self.collections.contains_key(id));
         self.uncovered.retain(|interval| interval.end > start);
     }
 
@@ -295,6 +299,7 @@ impl State {
             .retain(|id, it| previous.off_timeline_uppers.get(id) != Some(it));
         change.foreign_names.retain(|id, it| previous.foreign_names.get(id) != Some(it));
         change.tenant_ids.retain(|id, it| previous.tenant_ids.get(id) != Some(it));
+        change.view_origins.retain(|id, it| previous.view_origins.get(id) != Some(it));
         change.quotas.take_if(|_| self.quotas == previous.quotas);
         change
             .foreign_collections
@@ -320,6 +325,8 @@ impl State {
         self.foreign_names = previous.foreign_names;
         previous.tenant_ids.extend(std::mem::take(&mut self.tenant_ids));
         self.tenant_ids = previous.tenant_ids;
+        previous.view_origins.extend(std::mem::take(&mut self.view_origins));
+        self.view_origins = previous.view_origins;
         self.tenant_id = self.tenant_id.or(previous.tenant_id);
         previous.off_timeline_uppers.extend(std::mem::take(&mut self.off_timeline_uppers));
         self.off_timeline_uppers = previous.off_timeline_uppers;

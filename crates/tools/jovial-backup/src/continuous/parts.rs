@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt};
 use sha2::{Digest, Sha256};
 
@@ -53,24 +53,19 @@ pub(super) fn write_parts(
     uploads.buffered(CONCURRENT_UPLOAD_COUNT)
 }
 
-pub(super) async fn read_part(location: &BackupLocation, part: &Part) -> Result<Vec<Chunk>> {
-    let object = location.read_object(&part.name.as_str().into()).await?;
-    let expected_sha256 = part.sha256.clone();
-    let decode = move || {
-        ensure!(
-            format!("{:x}", Sha256::digest(&object)) == expected_sha256,
-            "it fails its checksum"
-        );
-        let (contents, mut chunks) = (zstd::decode_all(&object[..])?, Vec::new());
-        let mut remaining = &contents[..];
-        while !remaining.is_empty() {
-            let chunk: Chunk;
-            (chunk, remaining) = postcard::take_from_bytes(remaining)?;
-            chunk.rows.validate()?;
-            chunks.push(chunk);
-        }
-        Ok(chunks)
-    };
-    let chunks = tokio::task::spawn_blocking(decode).await?;
-    chunks.with_context(|| format!("{location}/{} is damaged", part.name))
+/// Checks `object` against `part`, and decompresses it into `contents`.
+///
+/// A restore decodes one part at a time into one buffer. On a pool of threads, each would keep freed memory.
+pub(super) fn decompress_part(part: &Part, object: &[u8], contents: &mut Vec<u8>) -> Result<()> {
+    ensure!(format!("{:x}", Sha256::digest(object)) == part.sha256, "it fails its checksum");
+    contents.clear();
+    Ok(zstd::stream::copy_decode(object, contents)?)
+}
+
+/// Removes the first chunk from `contents`, which is the rest of a decompressed part.
+pub(super) fn take_chunk(contents: &mut &[u8]) -> Result<Chunk> {
+    let chunk: Chunk;
+    (chunk, *contents) = postcard::take_from_bytes(contents)?;
+    chunk.rows.validate()?;
+    Ok(chunk)
 }

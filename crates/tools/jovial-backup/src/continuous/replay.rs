@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::format::Part;
 use super::location::{BASES, BackupLocation, SEGMENTS};
-use super::parts::read_part;
+use super::parts::{decompress_part, take_chunk};
 use super::selection::{Scope, Selection};
 use crate::archive::{Backup, PartWriter};
 use crate::backup::{find_last_readable, read_wall_clock};
@@ -228,12 +228,17 @@ impl ContinuousBackup {
             |name: &String| tenant.is_none_or(|it| it == name || name == SYSTEM_TENANT);
         parts.retain(|(_, part)| part.tenants.iter().any(is_selected));
         let downloads = parts.iter().map(async |(position, part)| {
-            read_part(&self.location, part).await.map(|chunks| (*position, chunks))
+            let object = self.location.read_object(&part.name.as_str().into()).await?;
+            anyhow::Ok((*position, part, object))
         });
         let mut downloads = futures::stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT);
-        let mut sorter = Sorter::new(directory, SORT_BUFFER_BYTES);
-        while let Some((position, chunks)) = downloads.try_next().await? {
-            for chunk in chunks {
+        let (mut sorter, mut contents) = (Sorter::new(directory, SORT_BUFFER_BYTES), Vec::new());
+        while let Some((position, part, object)) = downloads.try_next().await? {
+            let describe_damage = || format!("{}/{} is damaged", self.location, part.name);
+            decompress_part(part, &object, &mut contents).with_context(describe_damage)?;
+            let mut remaining = &contents[..];
+            while !remaining.is_empty() {
+                let chunk = take_chunk(&mut remaining).with_context(describe_damage)?;
                 if snapshots.get(&chunk.collection).is_some_and(|snapshot| snapshot.0 <= position) {
                     selection.add_chunk(&chunk, &mut sorter)?;
                 }

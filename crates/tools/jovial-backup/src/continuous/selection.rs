@@ -319,7 +319,8 @@ impl<'a> Selection<'a> {
         let own = indexes.keys().map(|id| (id, &*state.collections[id].name));
         let inputs = views.iter().flat_map(|view| &view.inputs);
         let inputs = inputs.filter(|it| present.contains_key(&it.id)).map(|it| (&it.id, &*it.name));
-        let get_tenant_id = |(id, name)| Some((get_tenant(name).into(), *state.tenant_ids.get(id)?));
+        let get_tenant_id =
+            |(id, name)| Some((get_tenant(name).into(), *state.tenant_ids.get(id)?));
         let tenant_ids = own.chain(inputs).filter_map(get_tenant_id).collect();
         let mut manifest = Manifest {
             is_tenant_renamed: false,
@@ -331,9 +332,10 @@ impl<'a> Selection<'a> {
             cluster_id: Some(state.cluster_id),
             tenants,
             tenant_ids,
+            is_whole_store: state.tenant.is_none() && scope.get_tenant().is_none(),
             settings: state.settings.clone(),
             collections,
-            views: convert_views(views, &present),
+            views: convert_views(views, &present, &state.view_origins),
         };
         manifest.truncate_views();
         Ok(manifest)

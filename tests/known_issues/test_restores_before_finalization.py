@@ -1,0 +1,93 @@
+"""What a forced recovery has lost in cluster version 6 must not apply twice after a restore."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import BINARY, build_write, retry_request
+
+TABLE = "acme/orders"
+
+
+@pytest.fixture
+def lose_records(cluster, monkeypatch, is_control):
+    """Returns a function that calls `write_rows` in a store of release 0.6.0, and loses that write
+    in `record_table` alone. It returns a backup by 0.6.0, and selects this release's commands."""
+    previous_executable = os.environ.get("JOVIAL_PREVIOUS_EXECUTABLE")
+    if not previous_executable:
+        pytest.skip("JOVIAL_PREVIOUS_EXECUTABLE is not set")
+
+    def run_recovery(record_table, write_rows):
+        monkeypatch.setattr("cluster.BINARY", Path(previous_executable).resolve())
+        cluster.start_store("--rebuild-delay", "1h", node_count=4)
+        cluster.run_step("collection", "create", TABLE, record_table)
+        # The catalog is group 1.
+        catalog_voters, partitions = cluster.list_groups()[1][1], cluster.list_partitions()
+        survivor, *lost_indexes = sorted(catalog_voters)
+        for table, is_suitable in (
+            (TABLE, lambda voters: survivor not in voters),
+            (record_table, lambda voters: voters == catalog_voters),
+        ):
+            partition = min(key for key, (_, voters) in partitions.items() if is_suitable(voters))
+            cluster.run_step("collection", "move", table, "--to", partition)
+        if not is_control:
+            cluster.kill_nodes([survivor])
+        write_rows()
+        if not is_control:
+            cluster.kill_nodes(lost_indexes)
+            for index in lost_indexes:
+                shutil.rmtree(cluster.directory / f"node{index}")
+            for index in catalog_voters:
+                cluster.start_node(index, "--rebuild-delay", "1h")
+            cluster.run_step("recover", "quorum", "--accept-risk", "--trust-clocks")
+            cluster.run_step("recover", "accept", "--all", "--accept-risk")
+        backup = cluster.directory / "backup"
+
+        def run_backup():
+            shutil.rmtree(backup, ignore_errors=True)
+            return cluster.run_command("backup", backup)
+
+        retry_request(run_backup).require_success()
+        monkeypatch.setattr("cluster.BINARY", BINARY)
+        return backup
+
+    return run_recovery
+
+
+def restore_table(cluster, backup):
+    drop = retry_request(lambda: cluster.run_command("collection", "drop", TABLE))
+    drop.require_success(unless="not_found")
+    retry_request(lambda: cluster.run_command("restore", backup, "--collection", TABLE))
+
+
+def list_counts(cluster):
+    return [row["count"] for row in cluster.run_step("read", TABLE).body["rows"]]
+
+
+@pytest.mark.known_issue("a restored table keeps its loss only from cluster version 7")
+def test_apply_lost_key_once_after_restore_of_its_table(cluster, lose_records):
+    fields = {"idempotency_key": "acme/order-17", "writes": [build_write(TABLE)]}
+
+    def commit_row():
+        cluster.start_session()
+        cluster.call_step("commit", **fields)
+        cluster.stop_process("session12")
+
+    restore_table(cluster, lose_records("acme/_idempotency", commit_row))
+    cluster.start_session()
+    retry_request(lambda: cluster.call_session("commit", **fields)).require_success("compacted")
+    assert list_counts(cluster) == [1]
+
+
+@pytest.mark.known_issue("a backup of release 0.6.0 does not mark the progress that was lost")
+def test_import_once_after_restore_of_backup_that_lacks_its_progress(cluster, lose_records):
+    path = cluster.directory / "rows.jsonl"
+    path.write_text(json.dumps({"key": "k", "value": "v"}) + "\n")
+    restore_table(
+        cluster, lose_records("acme/_imports", lambda: cluster.run_step("import", TABLE, path))
+    )
+    retry_request(lambda: cluster.run_command("import", TABLE, path)).require_success("compacted")
+    assert list_counts(cluster) == [1]
