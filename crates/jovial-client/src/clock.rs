@@ -70,6 +70,19 @@ mod tests {
         }
     }
 
+    /// A known issue: a timeline that is ahead of its clocks stands still in an outage.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the estimate is ahead")]
+    async fn follow_timeline_that_stood_still_in_an_outage() {
+        let (clock, present) = (TimelineClock::default(), Timestamp(900_000_000));
+        clock.record_sample(present, Instant::now());
+        tokio::time::advance(Duration::from_secs(20)).await;
+        clock.estimate_present();
+        clock.record_sample(present, Instant::now());
+        let limit = present + Duration::from_secs(5);
+        assert!(clock.estimate_present() <= limit, "the estimate is ahead");
+    }
+
     #[test]
     fn keep_estimate_after_lower_sample() {
         let clock = TimelineClock::default();
