@@ -167,12 +167,9 @@ pub(crate) struct CatalogState {
     pub(super) unerased_nodes: Vec<NodeId>,
     pub(super) traffic: TrafficTotals,
     /// The latest that were erased from stored version 6 on, oldest first.
-    #[serde(deserialize_with = "deserialize_if_present")]
     pub(super) erased_tenants: VecDeque<ErasedTenant>,
     /// The latest seal of each partition's write meter that is in `traffic`.
-    #[serde(deserialize_with = "deserialize_if_present")]
     pub(super) billed_times: BTreeMap<GroupId, Timestamp>,
-    #[serde(deserialize_with = "deserialize_if_present")]
     pub(super) tenant_tombstones: TenantTombstones,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
@@ -194,13 +191,6 @@ impl Stored for CatalogState {
     type V1 = v1::State;
     const FORMAT: &FormatHistory = &CATALOG_FORMAT;
     const ROOTS: [&str; 2] = ["StateV1", "State"];
-}
-
-/// Early checkpoints of stored version 6 end before this field.
-fn deserialize_if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl CatalogState {
