@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import signal
 import subprocess
@@ -286,6 +287,38 @@ def test_keep_later_table_despite_delayed_request_without_issue_time(cluster, is
         link.is_open.set()
         connection.getresponse().read()
     assert KEY in cluster.run_command("read", "acme/orders").text
+
+
+def test_drop_no_later_table_whose_partition_is_silent(cluster):
+    """The drop arrives within 1 s of its `issued_at`, unless the machine is loaded."""
+    cluster.start_store(node_count=6)
+    cluster.run_step("config", "set", "balancer", "off")
+    cluster.start_session()
+    groups = cluster.list_groups()
+    # These nodes stop the partition, and as few of the authority's and the catalog's as possible.
+    choices = [
+        (max(len({*pair} & groups[it][1]) for it in (0, 1)), group_id, pair)
+        for group_id, (_, voters) in cluster.list_partitions().items()
+        for pair in itertools.combinations(voters, 2)
+    ]
+    _, partition, paused_indexes = min(choices)
+    for index in range(100):
+        name = f"tenant{index}/orders"
+        issued_at = cluster.call_step("commit")["timestamp"]
+        if cluster.run_step("collection", "create", name).body["partition"] == partition:
+            break
+    nodes = [cluster.processes[f"node{index}"] for index in paused_indexes]
+    try:
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        with contextlib.closing(cluster.connect_session()) as connection:
+            body = json.dumps({"names": [name], "force": True, "issued_at": issued_at})
+            connection.request("POST", "/v1/drop-collections", body, {"grpc-timeout": "3S"})
+            connection.getresponse().read()
+    finally:
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+    assert name in cluster.run_step("collection", "list").text
 
 
 def test_refuse_late_keyed_commit_in_later_tenant(cluster):

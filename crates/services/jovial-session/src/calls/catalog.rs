@@ -19,8 +19,10 @@ use crate::session::{Session, translate_fenced};
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
 const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
 
-/// A call that is this recent waits for as long for the check of its issue time, and then goes on without.
+/// A call that is this recent goes on unchecked if a collection is still refused after as long again.
 const MAX_UNCHECKED_AGE: Duration = Duration::from_secs(1);
+/// Is in the message with which a partition refuses a collection after a forced recovery.
+const REFUSAL_MARKER: &str = "`jovial recover accept`";
 
 impl Session {
     pub async fn create_collections(
@@ -107,7 +109,7 @@ impl Session {
     }
 
     /// Fails with `conflict` if one of `collections` has got its name after `issued_at`. A recent call passes
-    /// if a partition does not answer, since a drop or a rename must also work on one that refuses a collection.
+    /// if a forced recovery has made one refused, since that cannot be described, but can be dropped or renamed.
     pub(super) async fn check_issue_time(
         &self,
         collections: &[Collection],
@@ -115,14 +117,15 @@ impl Session {
     ) -> Result<()> {
         let Some(timestamp) = issued_at.map(Timestamp) else { return Ok(()) };
         let is_recent = self.client.get_timestamp().await? <= timestamp + MAX_UNCHECKED_AGE;
-        let check = self.check_named_before(collections, timestamp);
-        if !is_recent {
-            return check.await;
+        let check = || self.check_named_before(collections, timestamp);
+        if is_recent {
+            match Client::run_with_deadline(Instant::now() + MAX_UNCHECKED_AGE, check()).await {
+                Err(error) if error.message.contains(REFUSAL_MARKER) => return Ok(()),
+                Err(error) if error.kind != ErrorKind::Conflict => {}
+                result => return result,
+            }
         }
-        match tokio::time::timeout(MAX_UNCHECKED_AGE, check).await {
-            Ok(Err(error)) if error.kind == ErrorKind::Conflict => Err(error),
-            _ => Ok(()),
-        }
+        check().await
     }
 
     /// Like [`Self::check_issue_time`], but no call passes unchecked.
@@ -131,18 +134,23 @@ impl Session {
         collections: &[Collection],
         issued_at: Timestamp,
     ) -> Result<()> {
-        let descriptions = self.client.describe_collections(collections).await?;
-        for (collection, description) in collections.iter().zip(descriptions) {
-            let named_at = description.created_at.max(collection.get_name_since().previous());
-            if named_at > issued_at {
-                let message = format!(
-                    "collection {collection} has got its name since the call was issued: \
-                     issued_at={issued_at}, named_at={named_at}"
-                );
-                return Err(Error::new(ErrorKind::Conflict, message));
+        let check_time = |collection: &Collection, named_at: Timestamp| {
+            if named_at <= issued_at {
+                return Ok(());
             }
-        }
-        Ok(())
+            let message = format!(
+                "collection {collection} has got its name since the call was issued: \
+                 issued_at={issued_at}, named_at={named_at}"
+            );
+            Err(Error::new(ErrorKind::Conflict, message))
+        };
+        // The time of a rename needs no partition.
+        collections.iter().try_for_each(|it| check_time(it, it.get_name_since().previous()))?;
+        let descriptions = self.client.describe_collections(collections).await?;
+        collections
+            .iter()
+            .zip(descriptions)
+            .try_for_each(|(it, state)| check_time(it, state.created_at))
     }
 
     /// Fails with `unavailable` if the call's timeout has passed since `issued_at`. It is for the calls whose
