@@ -189,7 +189,8 @@ def test_restore_into_empty_later_tenant_only_if_accepted(cluster, is_continuous
         take_backup(cluster, "backup")
     cluster.run_step("tenant", "drop", "acme", "--wait")
     cluster.run_step("tenant", "set-quota", "acme", "--storage", "1GiB")
-    assert cluster.run_command("restore", backup).error == "already_exists"
+    for options in ([], ["--collection", ORDERS, "--as", "acme/copy"]):
+        assert cluster.run_command("restore", backup, *options).error == "already_exists"
     assert cluster.run_command("read", ORDERS).error == "not_found"
     for options in (["--accept-tenant", "acme"], []):
         run_restore(cluster, backup, *options)

@@ -1,4 +1,4 @@
-"""What a forced recovery has lost in cluster version 6 must not apply twice after a restore."""
+"""Restores of the backups that release 0.6.0 takes."""
 
 import json
 import os
@@ -7,21 +7,26 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, build_write, retry_request
+from cluster import BINARY, build_write, retry_request, wait_until
 
 TABLE = "acme/orders"
 
 
 @pytest.fixture
-def lose_records(cluster, monkeypatch, is_control):
-    """Returns a function that calls `write_rows` in a store of release 0.6.0, and loses that write
-    in `record_table` alone. It returns a backup by 0.6.0, and selects this release's commands."""
+def previous_binary():
     previous_executable = os.environ.get("JOVIAL_PREVIOUS_EXECUTABLE")
     if not previous_executable:
         pytest.skip("JOVIAL_PREVIOUS_EXECUTABLE is not set")
+    return Path(previous_executable).resolve()
+
+
+@pytest.fixture
+def lose_records(cluster, monkeypatch, is_control, previous_binary):
+    """Returns a function that calls `write_rows` in a store of release 0.6.0, and loses that write
+    in `record_table` alone. It returns a backup by 0.6.0, and selects this release's commands."""
 
     def run_recovery(record_table, write_rows):
-        monkeypatch.setattr("cluster.BINARY", Path(previous_executable).resolve())
+        monkeypatch.setattr("cluster.BINARY", previous_binary)
         cluster.start_store("--rebuild-delay", "1h", node_count=4)
         cluster.run_step("collection", "create", TABLE, record_table)
         # The catalog is group 1.
@@ -90,4 +95,32 @@ def test_import_once_after_restore_of_backup_that_lacks_its_progress(cluster, lo
         cluster, lose_records("acme/_imports", lambda: cluster.run_step("import", TABLE, path))
     )
     retry_request(lambda: cluster.run_command("import", TABLE, path)).require_success("compacted")
+    assert list_counts(cluster) == [1]
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_restore_backup_that_previous_release_took_after_restore(
+    cluster, monkeypatch, previous_binary, is_continuous
+):
+    first, second = cluster.directory / "first", cluster.directory / "second"
+    monkeypatch.setattr("cluster.BINARY", previous_binary)
+    cluster.start_store(node_count=1)
+    cluster.run_step("collection", "create", TABLE)
+    cluster.upsert_rows(TABLE)
+    cluster.run_command("backup", first).require_success()
+    monkeypatch.setattr("cluster.BINARY", BINARY)
+    restore_table(cluster, first)
+    monkeypatch.setattr("cluster.BINARY", previous_binary)
+    if is_continuous:
+        cluster.start_process("backup", "--json", "backup", second, "--continuous")
+        wait_until("an upper", lambda: '"upper"' in cluster.read_log("backup"))
+        cluster.stop_process("backup")
+    else:
+        cluster.run_command("backup", second).require_success()
+
+    monkeypatch.setattr("cluster.BINARY", BINARY)
+    cluster.stop_process("node0")
+    shutil.rmtree(cluster.directory / "node0")
+    cluster.start_store(node_count=1)
+    assert retry_request(lambda: cluster.run_command("restore", second)).is_ok
     assert list_counts(cluster) == [1]

@@ -21,6 +21,7 @@ use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 
 use crate::checksum::{Checksum, Contents};
+use crate::cut::is_unknown_to_previous_release;
 use crate::files::{sync_file, write_atomically};
 use crate::idempotency::has_idempotency_name;
 use crate::import::has_progress_name;
@@ -364,7 +365,8 @@ fn decode_manifest(text: &str) -> Result<Manifest> {
     );
     let Envelope { sha256, manifest, .. } = serde_json::from_str(text)?;
     ensure!(compute_sha256(manifest.get()) == sha256, "the manifest fails its checksum");
-    let manifest: Manifest = serde_json::from_str(manifest.get())?;
+    let mut manifest: Manifest = serde_json::from_str(manifest.get())?;
+    manifest.collections.retain(|record| !is_unknown_to_previous_release(&record.name));
     let is_whole_store = manifest.is_whole_store || manifest.tenants.len() > 1;
     Ok(Manifest { is_legacy: format_version < 4, is_whole_store, ..manifest })
 }

@@ -94,8 +94,17 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
 
 /// Returns false for the system tables whose rows mean nothing in another cluster.
 pub(crate) fn is_backed_up(name: &str) -> bool {
-    !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
-        if matches!(name, "views" | "copies" | "idempotency" | "restores" | "restored_tenants" | "restore_records") || name.starts_with("assignments.") || name.starts_with("replicas."))
+    !is_unknown_to_previous_release(name)
+        && !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
+        if matches!(name, "views" | "idempotency" | "restores") || name.starts_with("assignments.") || name.starts_with("replicas."))
+}
+
+/// Returns true for those of such tables that release 0.6.0 saves, so that a restore has to leave them out.
+pub(crate) fn is_unknown_to_previous_release(name: &str) -> bool {
+    matches!(
+        name.split_once('/'),
+        Some((SYSTEM_TENANT, "copies" | "restored_tenants" | "restore_records"))
+    )
 }
 
 /// Adds those of `sinces` that still exist to `hold`, and returns them.

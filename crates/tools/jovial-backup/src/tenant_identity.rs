@@ -198,9 +198,9 @@ impl<'a> TenantMatches<'a> {
     }
 
     /// Fails if the restore would put a collection into a tenant that is being erased, or into an unmatched
-    /// one without being told to.
+    /// one that has the saved tenant's name.
     pub fn check_destinations(&self) -> Result<()> {
-        let mut unmatched = BTreeSet::new();
+        let (unrenamed, mut unmatched) = (self.manifest.list_unrenamed_tenants(), BTreeSet::new());
         for record in &self.manifest.collections {
             let name = get_tenant(&record.name);
             if self.live.get(name).is_some_and(|it| it.state != TenantState::Active) {
@@ -208,7 +208,7 @@ impl<'a> TenantMatches<'a> {
                     "nothing was restored, because the tenant is dropped and not erased yet: tenant={name:?}"
                 );
                 return Err(Error::new(ErrorKind::Conflict, message));
-            } else if !record.is_renamed && self.is_unmatched(name) {
+            } else if unrenamed.contains(name) && self.is_unmatched(name) {
                 unmatched.insert(name);
             }
         }

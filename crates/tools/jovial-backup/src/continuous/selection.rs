@@ -11,7 +11,7 @@ use crate::archive::{CollectionRecord, Manifest, PartWriter, UpdateRecord};
 use crate::backup::{SourceFrontiers, complete_records, convert_views, skip_gaps};
 use crate::capture::{Chunk, CollectionState, ForeignName, State, Uncovered};
 use crate::checksum::Contents;
-use crate::cut::VIEWS_TABLE_NAME;
+use crate::cut::{VIEWS_TABLE_NAME, is_unknown_to_previous_release};
 use crate::idempotency::{annotate_record, has_idempotency_name};
 use crate::import::{ProgressReader, has_progress_name};
 use crate::load::BATCH_BYTES;
@@ -47,7 +47,7 @@ impl Scope<'_> {
         let is_own = self.get_tenant().is_none_or(|tenant| tenant == collection.get_tenant());
         let is_other =
             matches!(self, Self::Collection(own) if *own != name) && !has_commit_records(name);
-        name == VIEWS_TABLE_NAME || (is_own && !is_other)
+        name == VIEWS_TABLE_NAME || (is_own && !is_other && !is_unknown_to_previous_release(name))
     }
 
     /// Returns a gap that prevents a restore at `timestamp`, with the name of what it lacks.
