@@ -232,7 +232,8 @@ mod tests {
             let reads = Vec::from_iter((0..random.random_range(1..4)).map(|_| {
                 let start = random.random_range(1..32u8);
                 let end = (start + random.random_range(0..5) - 1, random.random_bool(0.95));
-                let (start, end) = (vec![start].into(), end.1.then(|| vec![end.0].into()));
+                let end_key = if random.random() { vec![start, 0] } else { vec![end.0] };
+                let (start, end) = (vec![start].into(), end.1.then(|| end_key.into()));
                 Precondition {
                     collection: CollectionId(random.random_range(1..3)),
                     range: KeyRange { start, end },

@@ -460,3 +460,24 @@ fn reconstruct_a_block_from_the_files_of_a_damaged_manifest() {
     peer.delete_obsolete_files();
     assert_eq!(list_batch_files(&peer).len(), 2);
 }
+
+/// An open bug: without a manifest, only files that have exactly the block's rows are of use.
+#[test]
+#[should_panic(expected = "no repair, although the peer's files have every current row")]
+fn repair_a_block_beside_a_damaged_manifest_whose_files_have_later_sums() {
+    let (node, peer) = (create_corrupt_engine(1, &[50]), open_engine(SimulatedDisk::new()));
+    peer.write_keys(0..100, 10, 1);
+    peer.write_checkpoint(1);
+    peer.write_keys(50..51, 20, 1);
+    peer.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(20))]));
+    peer.write_checkpoint(2);
+    peer.compact_all().unwrap();
+    peer.delete_obsolete_files();
+    let disk = peer.disk.restart_process();
+    disk.lock().get_contents(&format!("group-{GROUP}.manifest")).fill(0);
+    let peer = open_engine(disk);
+    assert!(peer.take_corruption());
+    send_damaged_copy(&peer, &node).unwrap();
+    let is_repaired = install_merged_copies(&node);
+    assert!(is_repaired, "no repair, although the peer's files have every current row");
+}
