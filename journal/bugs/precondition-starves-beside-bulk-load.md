@@ -10,6 +10,7 @@
   an idempotency key nor a credential that cannot lock the table. It is removed.
   The first watch stored whole keys, and was cleared whenever it was full. A tester's eight callers with 1,000 long keys each then cleared each other's before any retry, and 14 of 25 timed out.
   A single key is now stored as its hash, and a full watch is cleared at most every 2 s. Meanwhile it takes only small requests.
+  Each table that moved in also cleared the watches of all others, so 3 of 23 distant commits timed out beside a bulk move. It now clears only its own.
 - **Not chosen.** A larger budget at the leader only moves the limit, and delays other tenants. A budget for each table would not help a commit to the loaded table.
   Trusting a lock on the keys instead of the check would make safety depend on locks, which a change of leader loses.
 - **Cost,** counted. Until 60 s after a partition's last such refusal, its leader makes two searches in trees for each row that is written to a watched table.

@@ -67,7 +67,7 @@ impl PartitionReplica {
                 self.announcer.record_placement(&self.state, collection)
             }
             Effect::SincesAdvanced => self.announcer.record_sinces(),
-            Effect::Removed(_) | Effect::Arrived | Effect::ReportChanged | Effect::Decided => {}
+            Effect::Removed(_) | Effect::Arrived(_) | Effect::ReportChanged | Effect::Decided => {}
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_effect(&self.state, effect);

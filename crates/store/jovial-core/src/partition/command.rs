@@ -281,8 +281,8 @@ pub enum Effect {
     PlacementChanged(CollectionId),
     /// The collection is gone: it was dropped, or a forced recovery lost its import.
     Removed(CollectionId),
-    /// A collection has moved in, with writes that this log does not have.
-    Arrived,
+    /// The collection has moved in, with writes that this log does not have.
+    Arrived(CollectionId),
     /// The catalog should get a report at once.
     ReportChanged,
     SincesAdvanced,

@@ -374,7 +374,7 @@ impl Partition {
         }
         if self.rules == Rules::Version1 {
             self.imports.remove(&collection);
-            effects.extend([Effect::PlacementChanged(collection), Effect::Arrived]);
+            effects.extend([Effect::PlacementChanged(collection), Effect::Arrived(collection)]);
         } else {
             self.frozen.insert(collection);
         }

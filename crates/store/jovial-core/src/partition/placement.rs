@@ -164,7 +164,7 @@ impl Partition {
             if placement.arrival.is_some_and(|move_id| self.has_imported(collection, move_id)) {
                 self.imports.remove(&collection);
                 self.end_move(collection, effects);
-                effects.push(Effect::Arrived);
+                effects.push(Effect::Arrived(collection));
             } else {
                 // The import had finished. A forced recovery lost that, or it began again after
                 // this partition deleted the dropped collection.

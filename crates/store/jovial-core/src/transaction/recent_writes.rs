@@ -84,10 +84,11 @@ impl RecentWrites {
         }
     }
 
-    /// Makes preconditions that reach below `timestamp` depend on the client's own check.
-    pub fn forget_through(&mut self, timestamp: Timestamp) {
+    /// Makes preconditions that reach below `timestamp` depend on the client's own check, unless they
+    /// are on watched ranges of another table than `table`, which has moved in.
+    pub fn record_arrival(&mut self, table: CollectionId, timestamp: Timestamp) {
         self.complete_after = self.complete_after.max(timestamp);
-        self.watched = WatchedRanges::default();
+        self.watched.remove_table(table);
     }
 
     /// Returns every update in `ranges` above `after`, or `None` if it lacks some or they are many.
@@ -200,6 +201,7 @@ mod tests {
                     now = now.next();
                     recent.record_write(now, now, loaded_table, large_rows.clone());
                 }
+                recent.record_arrival(CollectionId(3), now);
                 check_reads(&mut recent, &[read])
             };
             assert_eq!(attempt_beside_load(b"b"), Err(Refusal::HistoryUnavailable));
@@ -224,7 +226,7 @@ mod tests {
             let table = CollectionId(random.random_range(1..3));
             let key = random.random_bool(0.98).then_some(key);
             if random.random_bool(0.01) {
-                recent.forget_through(now);
+                recent.record_arrival(table, now);
             } else {
                 recent.record_write(now, timestamp, table, key.and_then(|it| build_rows(&it, b"")));
             }

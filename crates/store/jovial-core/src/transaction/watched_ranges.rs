@@ -135,6 +135,10 @@ impl WatchedRanges {
         }
     }
 
+    pub fn remove_table(&mut self, table: CollectionId) {
+        self.byte_count -= self.tables.remove(&table).map_or(0, |it| it.byte_count);
+    }
+
     /// `rows` of `None` count as every key.
     pub fn record_write(&mut self, timestamp: Timestamp, table: CollectionId, rows: Option<&Rows>) {
         if self.tables.is_empty() {

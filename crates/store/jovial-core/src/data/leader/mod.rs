@@ -121,7 +121,9 @@ impl Leader {
                 self.catalog_sync.removed.entry(collection).or_insert(partition.closed());
                 self.report_timestamp = Some(partition.closed());
             }
-            Effect::Arrived => self.proposals.recent_writes.forget_through(partition.closed()),
+            Effect::Arrived(collection) => {
+                self.proposals.recent_writes.record_arrival(collection, partition.closed())
+            }
             Effect::ReportChanged => {
                 (self.has_finished_work, self.report_timestamp) = (true, Some(partition.closed()))
             }
