@@ -11,7 +11,6 @@ before and after its commit, and with today's code. The verdicts come from readi
 | `keep_the_order_through_a_restart_with_clocks_an_hour_behind` | It reboots the nodes, and so accepts the documented wait of 11 s (`a961050b`, `f2d3a25d`). It kept its 22 s from the first stamp to the release, but nothing tested the plain restart with those clocks | `stamp_without_a_wait_after_a_restart_with_markers_and_clocks_an_hour_behind` has the old steps and limits, and allows 2 s for the first stamp |
 | `spread_a_hot_tenant_only_when_its_load_lasts` | Two hot partitions after 25 s instead of four, and the balance only after 60 s (`a7fe90f4`) | Three after 25 s, and the balance after 30 and 60 s. Four would fail: the balancer now stops at three, which bring the busiest node to 1.2 times the mean |
 | `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` | As an expected failure it searched 150 seeds, and as a test it ran 40 (`0e8cb54a`, `20478e66`) | All 150 |
-| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which accepted a stall of any length | [The stall is fixed](slow-nodes.md). `commit_beside_large_commits_while_one_node_has_low_bandwidth` allows 5 s in the old seeds 0 to 7, and in 92 more |
 | `converge_after_a_sole_damaged_copy_is_readable_again` | Its search (`5a6db832`) omitted pauses, stalled syncs and cut links, with which [5 of 1,625 seeds once made no progress](bugs/only-current-replica-is-damaged.md) | With each of the three, seeds run until five have reached the case |
 | `keep_promises_of_moves_on_slow_networks` | It allowed 10 s, not 5, since before 0.6.0 | 5 s. [The delay of staged commits](bugs/move-delays-staged-commit.md) is shorter, but still possible |
 | `test_commit_slow_upsert_beside_inserts`, `test_commit_plan_beside_bulk_load_of_other_keys` | Timeouts of 60 s | 20 s and 15 s again |
@@ -29,11 +28,12 @@ Four scenarios of earlier bugs had lost their tests. All four pass:
 
 | Test | What changed | What restores it |
 |---|---|---|
+| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which starts with the old seeds, and accepts a stall of any length | A fix of [the stall](slow-nodes.md), a known issue that has become rarer |
 | `let_each_node_lead_once_if_all_links_are_narrow` | Two elections instead of one (`9616c771`). The old test was right, and the product gave that up for [fewer stalls](link-priorities.md) | A rule that tells one narrow node from a narrow network. The old form is the expected failure `change_leader_once_if_all_links_are_narrow` |
 | `leave_frozen_node_or_zone_without_dial` | 100 ms for a frozen zone, not 70 (`ac10be01`). The old test was unseeded, and passed only if a call's first move left the zone. The new one has 48 cases, not 3 | A client that moves a call to another zone first, and then 70 ms. That limit is the expected failure `leave_frozen_zone_as_soon_as_frozen_node` |
-| Planted bugs | Eight of 97 are left to a unit test, where two of 54 were. `open-stream-before-decision` moved after 1,500 seeds had missed it (`a2bb1981`). CI checks only that their expressions exist, and the last recorded full run is that of the 54 | A full run, and workloads that reach the eight |
-| Nine model checks at larger bounds | They are `#[ignore]`, and CI does not run them | A run for each release: see [models](../docs/models.md) |
-| The promise check | It counts a backup's uncovered intervals without a limit, and its streams retract only acknowledged rows. See [its entry](promise-check.md) | A check that each refused timestamp has a documented cause, and an audit that accepts rows which cancel within one timestamp |
+| Planted bugs | Nine of 98 are left to a unit test, where two of 54 were. `open-stream-before-decision` moved after 1,500 seeds had missed it (`a2bb1981`). CI checks only that their expressions exist | Workloads that reach the nine, and a longer search for those that [the run of 0.7.0](planted-bugs-and-models-of-0.7.0.md) missed |
+| Nine model checks at larger bounds | They are `#[ignore]`, and CI does not run them | A run for each release. [That of 0.7.0](planted-bugs-and-models-of-0.7.0.md) found one model out of date |
+| The promise check | Its streams retract only acknowledged rows. See [its entry](promise-check.md) | An audit that accepts rows which cancel within one timestamp |
 
 The seeds of the simulator's `regressions.rs` have the same weakness as the five that once reached a sole damaged copy: any change of timing alters
 what they do, and none asserts that it still reaches its case.

@@ -6,4 +6,5 @@
   The others counted as later pages, which race with the read's hold and cannot be repeated.
 - **Fix.** Every part gets its first page before the scan begins. A timestamp that is compacted after a move does not count toward the limit of three.
 - **Cost,** counted. A scan beside a move starts with one page for each part. Other reads are unchanged.
-- **Test.** `test_read_moving_tables_without_retention`.
+- **Open.** A read with more than one page on a partition can still be `compacted`, since a move delays its hold. A tester saw that in 4 of 34 reads of 4 MB, and in 2 of 61 with a retention of 1 s.
+- **Test.** `test_read_moving_tables_without_retention`, which is an expected failure with large rows.

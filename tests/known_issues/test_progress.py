@@ -141,13 +141,21 @@ def test_commit_distant_upsert_with_idempotency_key_beside_bulk_load(cluster, is
         assert commit.is_ok, commit
 
 
-def test_read_moving_tables_without_retention(cluster, is_control):
+LATER_PAGES_ISSUE = pytest.mark.known_issue("later pages race with the read's hold", strict=False)
+
+
+@pytest.mark.parametrize("value_bytes", [0, pytest.param(3000, marks=LATER_PAGES_ISSUE)])
+def test_read_moving_tables_without_retention(cluster, is_control, value_bytes):
     cluster.start_store()
     cluster.run_step("config", "set", "balancer", "off")
     cluster.start_session()
     tables = [f"shop/t{index}" for index in range(900)]
     cluster.run_step("collection", "create", *tables, "--retention", "1m" if is_control else "0s")
     targets, reads = [{"collection": table} for table in tables], []
+    if value_bytes:
+        cluster.call_step(
+            "commit", writes=[build_write(it, "k", "v" * value_bytes) for it in tables]
+        )
     cluster.call_step("read", targets=targets)
     partition = cluster.run_step("collection", "show", tables[0]).body["partition"]
     for _ in range(4):
