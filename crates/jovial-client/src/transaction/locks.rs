@@ -210,8 +210,8 @@ impl Drop for LockSet {
 pub(crate) struct WriteClaim(Option<LockSet>);
 
 impl WriteClaim {
-    /// Waits until no lock covers what `parts` write. The aborted attempt took `attempt_duration`.
-    /// Fails only at `deadline`: the next attempt reports any other problem.
+    /// Waits until no lock covers what `parts` write without having read it. The aborted attempt took
+    /// `attempt_duration`. Fails only at `deadline`: the next attempt reports any other problem.
     pub async fn wait_for_keys(
         &mut self,
         lease: &Lease,
@@ -221,9 +221,7 @@ impl WriteClaim {
     ) -> Result<()> {
         // The owner of a lock must not wait behind claims, which may be waiting for that lock.
         let parts = parts.iter().filter(|part| part.reservation.is_none());
-        // A lock on a key that was read is a conflict at the next attempt, unless it is of a whole table.
-        let includes_read_keys = self.0.is_some();
-        let ranges = parts.map(|part| (part.partition, list_writes(part, includes_read_keys)));
+        let ranges = parts.map(|part| (part.partition, list_unread_writes(part)));
         let ranges = BTreeMap::from_iter(ranges.filter(|(_, ranges)| !ranges.is_empty()));
         let claims = self.0.get_or_insert_with(|| {
             let started_at = lease.client().shared.clock.estimate_present() - WRITE_PRIORITY_LEAD;
@@ -239,9 +237,9 @@ impl WriteClaim {
     }
 }
 
-/// Returns ranges that cover the keys which `part` writes: those with a precondition only if
-/// `includes_read_keys`. A large part gets whole tables.
-fn list_writes(part: &TransactionPart, includes_read_keys: bool) -> Ranges {
+/// Returns ranges that cover the keys which `part` writes, but has no precondition on. A lock on one
+/// of the others is a conflict. A large part gets whole tables.
+fn list_unread_writes(part: &TransactionPart) -> Ranges {
     let keys =
         part.writes.iter().flat_map(|(table, rows)| rows.iter().map(|row| (*table, row.key)));
     let keys = Vec::from_iter(keys.take(MAX_CLAIMED_KEYS + 1));
@@ -257,6 +255,6 @@ fn list_writes(part: &TransactionPart, includes_read_keys: bool) -> Ranges {
     let is_read = |(table, key): &(CollectionId, &[u8])| {
         part.preconditions.iter().any(|read| read.collection == *table && read.range.contains(key))
     };
-    let claimed = keys.into_iter().filter(|write| includes_read_keys || !is_read(write));
-    claimed.map(|(table, key)| (table, KeyRange::single(key.to_vec()))).collect()
+    let unread = keys.into_iter().filter(|write| !is_read(write));
+    unread.map(|(table, key)| (table, KeyRange::single(key.to_vec()))).collect()
 }

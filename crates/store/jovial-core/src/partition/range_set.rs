@@ -73,10 +73,6 @@ impl RangeSet {
         staged.filter(|table| self.has_table(*table)).chain(inline.map(|(table, _)| *table)).min()
     }
 
-    pub fn has_whole_table(&self, table: CollectionId) -> bool {
-        self.get_ranges(table).first().is_some_and(|(_, range)| *range == KeyRange::all())
-    }
-
     pub fn overlaps_range(&self, table: CollectionId, range: &KeyRange) -> bool {
         let ranges = self.get_ranges(table);
         let is_below = |own: &KeyRange| own.end.as_ref().is_some_and(|end| *end <= range.start);

@@ -582,7 +582,6 @@ impl Proposals {
     ) -> (Vec<Command>, Vec<Responder>, usize) {
         let now = context.now;
         let (mut commands, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        self.locks.has_earlier_clients = context.cluster_version < jovial_types::ClusterVersion::V7;
 
         while byte_count < MAX_ENTRY_BYTES {
             let Some(mut proposal) = self.take_proposal(context, partition, &commands) else {

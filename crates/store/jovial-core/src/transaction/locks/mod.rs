@@ -21,7 +21,7 @@ use jovial_proto::lock::{
     LockAction, MAX_LOCK_DURATION, MAX_LOCK_TIMEOUT, MIN_LOCK_TIMEOUT, WRITE_PRIORITY_LEAD,
     encode_lock_number,
 };
-use jovial_types::{CollectionId, KeyRange, LeaseId, NodeId, Timestamp};
+use jovial_types::{CollectionId, LeaseId, NodeId, Timestamp};
 
 use crate::partition::{RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -150,8 +150,6 @@ pub struct LockTable<R> {
     check_expiry_at: Option<Monotonic>,
     may_release_writes: bool,
     may_grant: bool,
-    /// Before cluster version 7, a client may claim no key that it has read, and queue only after a conflict.
-    pub has_earlier_clients: bool,
 }
 
 impl<R> Default for LockTable<R> {
@@ -164,7 +162,6 @@ impl<R> Default for LockTable<R> {
             check_expiry_at: None,
             may_release_writes: false,
             may_grant: false,
-            has_earlier_clients: false,
         }
     }
 }
@@ -358,14 +355,9 @@ impl<R> LockTable<R> {
         let locks = self.held.iter().map(|entry| &entry.request);
         let blockers = locks
             .filter(|lock| own_id.is_none_or(|id| lock.id < id) && lock.is_written_by(transaction));
-        // The lock of a whole table does not tell which keys its owner will change.
-        let is_read = |LockRequest { ranges, .. }: &LockRequest| {
-            transaction.part.preconditions.iter().any(|read| {
-                ranges.overlaps_range(read.collection, &read.range)
-                    && (!ranges.has_whole_table(read.collection)
-                        || read.range == KeyRange::all()
-                        || self.has_earlier_clients)
-            })
+        let is_read = |lock: &LockRequest| {
+            let mut reads = transaction.part.preconditions.iter();
+            reads.any(|read| lock.ranges.overlaps_range(read.collection, &read.range))
         };
         match blockers.map(is_read).max() {
             None => WriteVerdict::Proceed,

@@ -170,24 +170,6 @@ fn refuse_at_once_only_what_has_read_a_reserved_range() {
 }
 
 #[test]
-fn delay_conditional_write_behind_the_lock_of_a_whole_table() {
-    let (mut table, ranges) = (start_locks(&[]), RangeSet::from_iter([(TABLE, KeyRange::all())]));
-    table.handle_request(START, LockRequest { ranges, ..build_request(1, ACQUIRE, "") });
-    assert_eq!(poll_table(&mut table, START), ["1 Locked"]);
-    let mut write = build_write(None, &["a"]);
-    let (range, read_timestamp) = (KeyRange::single("a"), Timestamp::MIN);
-    write.part.preconditions.push(Precondition { collection: TABLE, range, read_timestamp });
-    assert_eq!(table.check_write(&write), WriteVerdict::Wait);
-    write.participants = vec![jovial_types::GroupId(2), jovial_types::GroupId(3)];
-    assert_eq!(table.check_write(&write), WriteVerdict::Wait);
-    table.has_earlier_clients = true;
-    assert_eq!(table.check_write(&write), WriteVerdict::Conflict);
-    table.has_earlier_clients = false;
-    write.part.preconditions[0].range = KeyRange::all();
-    assert_eq!(table.check_write(&write), WriteVerdict::Conflict);
-}
-
-#[test]
 fn abort_write_that_waits_too_long_and_admit_its_retry() {
     let mut table = start_locks(&["a", "a"]);
     delay_write(&mut table, START, build_write(None, &["a"]), "write");
