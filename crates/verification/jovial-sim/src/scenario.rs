@@ -60,6 +60,33 @@ pub struct Selection {
     pub fault: Option<Fault>,
 }
 
+/// A steady load, and what disturbs it.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenLoop {
+    /// The steady load divided by the peak of a closed loop.
+    pub steady_load_share: f64,
+    /// The load of the burst divided by the steady load.
+    pub burst_multiplier: f64,
+    /// For this long from the start of the burst, no node has power.
+    pub outage_duration: Duration,
+    /// Of a commit writing the tables of two tenants.
+    pub cross_tenant_probability: f64,
+    /// Of a commit being that of the first tenant, besides its equal share.
+    pub hot_tenant_probability: f64,
+}
+
+impl Default for OpenLoop {
+    fn default() -> Self {
+        Self {
+            steady_load_share: 0.6,
+            burst_multiplier: 5.0,
+            outage_duration: Duration::ZERO,
+            cross_tenant_probability: 0.05,
+            hot_tenant_probability: 0.0,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub profile: Profile,
@@ -92,8 +119,8 @@ pub struct Scenario {
     pub cpu_cost_factor: u32,
     /// Of each direction between two data planes. `None` is unlimited.
     pub link_bytes_per_sec: Option<u32>,
-    /// In `Profile::Burst`, the load of the burst divided by the steady load.
-    pub burst_multiplier: f64,
+    /// The load of `Profile::Burst`.
+    pub open_loop: OpenLoop,
     /// Of every source but that of the first tenant.
     pub source_mode: SourceMode,
     /// Of a client's request being overtaken or repeated.
@@ -209,7 +236,7 @@ impl Scenario {
             cpu_cost_factor: if has_limits { choose(resources, &[0, 1, 5, 20]) } else { 0 },
             link_bytes_per_sec: choose(resources, &[None, Some(100_000), Some(2_000_000)])
                 .filter(|_| has_limits),
-            burst_multiplier: 5.0,
+            open_loop: OpenLoop::default(),
             has_large_commits: false,
             forces_hubs: false,
             has_ordered_links: profile == Profile::Failover,

@@ -1,5 +1,5 @@
 //! The workload of `Profile::Burst`. A closed loop measures the peak. Then an open loop offers
-//! `STEADY_LOAD_SHARE` of it, multiplied by `Scenario::burst_multiplier` for `BURST_SECS`.
+//! a share of it, and more in `BURST_SECS`. `Scenario::open_loop` has the parameters.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,21 +16,22 @@ use jovial_proto::control::DEFAULT_LEASE_DURATION;
 use super::process::{Fleet, Process};
 use super::writes::Writer;
 use crate::history::History;
+use crate::scenario::OpenLoop;
 use crate::simulation::Simulation;
 
 const SESSION_COUNT: usize = 30;
 const TENANT_COUNT: usize = 100;
 const TABLES_PER_TENANT: usize = 4;
-const CROSS_TENANT_PROBABILITY: f64 = 0.05;
 const CALIBRATION_CALLERS_PER_SESSION: usize = 10;
 const CALIBRATION_WARMUP: Duration = Duration::from_secs(1);
 const CALIBRATION_DURATION: Duration = Duration::from_secs(2);
-const STEADY_LOAD_SHARE: f64 = 0.6;
 /// The seconds of the open loop.
 const BURST_SECS: Range<usize> = 3..13;
 const TOTAL_SECS: usize = 33;
 /// By this second the calls of the burst have reached their timeout of 10 s, and 3 s more have passed.
 const RECOVERED_SECS: usize = BURST_SECS.end + 13;
+/// After an outage, each node starts at a random time within this.
+const MAX_BOOT_DURATION: Duration = Duration::from_secs(5);
 const WINDOW_SECS: usize = 5;
 const MIN_GOODPUT_SHARE: f64 = 0.8;
 
@@ -55,6 +56,7 @@ impl Second {
 #[derive(Clone, Debug, Default)]
 pub struct BurstReport {
     peak_rate: f64,
+    steady_rate: f64,
     burst_rate: f64,
     seconds: Vec<Second>,
     /// By the kind of the error.
@@ -75,7 +77,7 @@ impl BurstReport {
         let mut misses = Vec::new();
         for (phase, seconds, expected) in [
             ("in", BURST_SECS, self.peak_rate.min(self.burst_rate)),
-            ("after", BURST_SECS.end..TOTAL_SECS, STEADY_LOAD_SHARE * self.peak_rate),
+            ("after", BURST_SECS.end..TOTAL_SECS, self.steady_rate),
         ] {
             let goodput = self.compute_min_goodput(seconds);
             if goodput < MIN_GOODPUT_SHARE * expected {
@@ -131,9 +133,12 @@ impl Session {
     /// Commits to all tables of a tenant, or rarely to one table of each of two.
     async fn commit_rows(&self) -> Result<()> {
         let simulation = &self.process.simulation;
-        let tenant = simulation.draw(0..TENANT_COUNT);
+        let OpenLoop { cross_tenant_probability, hot_tenant_probability, .. } =
+            simulation.scenario.open_loop;
+        let is_hot = hot_tenant_probability > 0.0 && simulation.draw_bool(hot_tenant_probability);
+        let tenant = if is_hot { 0 } else { simulation.draw(0..TENANT_COUNT) };
         let mut tables = self.tables[tenant * TABLES_PER_TENANT..][..TABLES_PER_TENANT].to_vec();
-        if simulation.draw_bool(CROSS_TENANT_PROBABILITY) {
+        if simulation.draw_bool(cross_tenant_probability) {
             let other = (tenant + simulation.draw(1..TENANT_COUNT)) % TENANT_COUNT;
             tables = vec![tables[0].clone(), self.tables[other * TABLES_PER_TENANT].clone()];
         }
@@ -158,13 +163,39 @@ async fn measure_peak(simulation: &Simulation, sessions: &[Rc<Session>]) -> f64 
     f64::from(commit_count) / CALIBRATION_DURATION.as_secs_f64()
 }
 
+/// Cuts the power of all nodes at the start of the burst, for `OpenLoop::outage_duration`.
+async fn inject_outage(simulation: Simulation) {
+    let duration = simulation.scenario.open_loop.outage_duration;
+    if duration.is_zero() {
+        return;
+    }
+    simulation.sleep(Duration::from_secs(BURST_SECS.start as u64)).await;
+    let ids = Vec::from_iter(simulation.world().nodes.keys().copied());
+    for id in &ids {
+        let mut world = simulation.world();
+        let (node, environment) = world.get_node(*id);
+        node.end_process(environment, false);
+    }
+    simulation.sleep(duration).await;
+    for id in ids {
+        let simulation = simulation.clone();
+        simulation.clone().spawn_detached(async move {
+            simulation.sleep(simulation.draw(Duration::ZERO..MAX_BOOT_DURATION)).await;
+            let mut world = simulation.world();
+            let (node, environment) = world.get_node(id);
+            node.start(environment);
+        });
+    }
+}
+
 /// Starts commits at random times, however many are in flight, and waits for the last.
 async fn run_open_loop(simulation: &Simulation, sessions: &[Rc<Session>]) -> BurstReport {
     let peak_rate = measure_peak(simulation, sessions).await;
-    let steady_rate = STEADY_LOAD_SHARE * peak_rate;
-    let burst_rate = simulation.scenario.burst_multiplier * steady_rate;
+    let steady_rate = simulation.scenario.open_loop.steady_load_share * peak_rate;
+    let burst_rate = simulation.scenario.open_loop.burst_multiplier * steady_rate;
+    let outage = simulation.spawn(inject_outage(simulation.clone()));
     let seconds = vec![Second::default(); TOTAL_SECS];
-    let report = BurstReport { peak_rate, burst_rate, seconds, ..BurstReport::default() };
+    let report = BurstReport { peak_rate, steady_rate, burst_rate, seconds, ..BurstReport::default() };
     let (report, origin, mut calls) = (Rc::new(RefCell::new(report)), simulation.now(), Vec::new());
     let get_second = move |time: Duration| (time - origin).as_secs() as usize;
     while get_second(simulation.now()) < TOTAL_SECS {
@@ -186,6 +217,7 @@ async fn run_open_loop(simulation: &Simulation, sessions: &[Rc<Session>]) -> Bur
         let rate = if is_burst { burst_rate } else { steady_rate };
         simulation.sleep_about(Duration::from_secs(1).div_f64(rate)).await;
     }
+    outage.await;
     join_all(calls).await;
     report.take()
 }
