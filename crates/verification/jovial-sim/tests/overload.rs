@@ -4,7 +4,8 @@ use jovial_sim::{Profile, Selection, run_modified_seed};
 
 fn assert_goodput_survives(burst_multiplier: f64) {
     let selection = Selection { profile: Some(Profile::Burst), fault: None };
-    let summary = run_modified_seed(0, selection, |it| it.open_loop.burst_multiplier = burst_multiplier);
+    let summary =
+        run_modified_seed(0, selection, |it| it.open_loop.burst_multiplier = burst_multiplier);
     let report = summary.burst.expect("the profile has a report");
     let misses = report.list_misses();
     assert!(misses.is_empty(), "the burst missed its targets: {misses:#?}\n{report}");

@@ -77,17 +77,16 @@ impl DataPlane {
             return;
         };
         // While the membership changes, the leader may be a node that the target does not name.
-        let is_search_wide = self.router.begin_wide_probe(now, partition);
-        let nodes = topology.nodes.iter().map(|node| node.id);
-        for node in nodes.filter(|node| {
-            is_search_wide
-                || placement.replicas.contains(node)
-                || self.router.get_leader(partition, None) == Some(*node)
-        }) {
-            self.outbox.send(Outgoing::Message(
-                node,
-                DataMessage::Request { partition, request: PartitionRequest::FindLeader },
-            ));
+        let searched = self.router.begin_wide_probe(now, partition, topology.nodes.len());
+        for node in topology.nodes.iter().map(|node| node.id) {
+            let is_candidate = placement.replicas.contains(&node)
+                || self.router.get_leader(partition, None) == Some(node);
+            let probed = Some(partition).filter(|_| is_candidate && searched != Some(partition));
+            for partition in probed.into_iter().chain(searched) {
+                let request = PartitionRequest::FindLeader;
+                self.outbox
+                    .send(Outgoing::Message(node, DataMessage::Request { partition, request }));
+            }
         }
     }
 

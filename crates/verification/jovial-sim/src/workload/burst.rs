@@ -195,7 +195,8 @@ async fn run_open_loop(simulation: &Simulation, sessions: &[Rc<Session>]) -> Bur
     let burst_rate = simulation.scenario.open_loop.burst_multiplier * steady_rate;
     let outage = simulation.spawn(inject_outage(simulation.clone()));
     let seconds = vec![Second::default(); TOTAL_SECS];
-    let report = BurstReport { peak_rate, steady_rate, burst_rate, seconds, ..BurstReport::default() };
+    let report =
+        BurstReport { peak_rate, steady_rate, burst_rate, seconds, ..BurstReport::default() };
     let (report, origin, mut calls) = (Rc::new(RefCell::new(report)), simulation.now(), Vec::new());
     let get_second = move |time: Duration| (time - origin).as_secs() as usize;
     while get_second(simulation.now()) < TOTAL_SECS {
