@@ -13,6 +13,7 @@ use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{ClusterVersion, CollectionId, Error, GroupId, NodeId, Result};
 
 use super::balancer::Balancer;
+use super::followers::{Follower, record_request};
 use super::health::ClusterHealth;
 use super::reports::CollectionReports;
 use super::savepoints::{validate_savepoint, validate_scopes};
@@ -41,19 +42,6 @@ const COLLECTIONS_PER_WEIGHT: usize = 256;
 const MAX_STATUS_CALLERS: usize = 1024;
 /// How long a node gets deltas after its last request.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long an update may go unacknowledged before it is sent again, and how much longer per entry.
-const RESEND_TIMEOUT: (Duration, Duration) =
-    (Duration::from_millis(150), Duration::from_micros(20));
-
-#[derive(Debug, Default)]
-struct Follower {
-    heard_at: Monotonic,
-    acknowledged_version: u64,
-    sent_version: u64,
-    resend_at: Monotonic,
-    /// Those of its latest `write_reports`.
-    billed_partitions: Vec<GroupId>,
-}
 
 #[derive(Debug)]
 struct Proposer {
@@ -330,15 +318,7 @@ impl CatalogLeader {
             return;
         }
         self.reports.record_version(version);
-        let follower = self.followers.entry(from).or_default();
-        let has_restarted = version < follower.acknowledged_version;
-        if has_restarted
-            || version >= follower.sent_version
-            || context.now.monotonic >= follower.resend_at
-        {
-            follower.sent_version = version;
-        }
-        (follower.heard_at, follower.acknowledged_version) = (context.now.monotonic, version);
+        record_request(&mut self.followers, context.now.monotonic, from, version);
         self.send_update(context, state, from);
     }
 
@@ -422,9 +402,9 @@ impl CatalogLeader {
 
     fn send_update(&mut self, context: &mut Context, state: &CatalogState, node: NodeId) {
         let follower = self.followers.get_mut(&node).expect("the node follows");
-        let deltas: Vec<Arc<CatalogDelta>> = match state.iter_deltas(follower.sent_version) {
+        let deltas: Vec<Arc<CatalogDelta>> = match state.iter_deltas(follower.sent_version()) {
             Some(deltas) => deltas.cloned().collect(),
-            None if follower.sent_version > state.view.version() => return,
+            None if follower.sent_version() > state.view.version() => return,
             None => vec![
                 self.snapshot
                     .get_or_insert_with(|| Arc::new(create_follower_snapshot(state)))
@@ -433,13 +413,7 @@ impl CatalogLeader {
         };
         if !deltas.is_empty() {
             let entry_count: usize = deltas.iter().map(|delta| delta.count_entries()).sum();
-            let now = context.now.monotonic;
-            // The timeout runs from the oldest unacknowledged update, so later ones do not hide a loss.
-            if follower.sent_version == follower.acknowledged_version {
-                follower.resend_at = now + RESEND_TIMEOUT.0;
-            }
-            follower.resend_at += RESEND_TIMEOUT.1 * entry_count as u32;
-            follower.sent_version = state.view.version();
+            follower.record_update(context.now.monotonic, state.view.version(), entry_count);
         }
         let get_billed_at = |it: &GroupId| Some((*it, *state.billed_times.get(it)?));
         let billed_times = follower.billed_partitions.iter().filter_map(get_billed_at).collect();

@@ -9,6 +9,7 @@ mod balancer;
 mod cells;
 mod collections;
 mod cut_links;
+mod followers;
 mod health;
 mod leader;
 mod moves;
