@@ -405,3 +405,28 @@ async fn share_one_retry_budget_among_calls() {
     (0..50).for_each(|_| credits.try_acquire(build_flow(1, &[2])).unwrap().record_answer(LATENCY));
     assert_eq!(count_retries(), 5);
 }
+
+/// The machine's other processes delay every answer by 400 ms, however few requests this client sends.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "calls wait for a window that shortens no queue")]
+async fn limit_no_call_for_delay_of_starved_machine() {
+    let (credits, delay) = (create_credits(), 400 * MILLISECOND);
+    let mut calls = tokio::task::JoinSet::new();
+    for index in 0..1000 {
+        let (credits, start) = (credits.clone(), Instant::now());
+        calls.spawn(async move {
+            let flow = build_flow(index % 100, &[index as u32 % 12]);
+            if let Ok(credit) = acquire_credit(&credits, flow).await {
+                sleep(LATENCY + delay).await;
+                credit.record_answer(LATENCY);
+            }
+            start.elapsed()
+        });
+        sleep(10 * MILLISECOND).await;
+    }
+    let max_latency = calls.join_all().await.into_iter().max().unwrap();
+    assert!(
+        max_latency < 3 * delay,
+        "calls wait for a window that shortens no queue: max_latency={max_latency:?}"
+    );
+}

@@ -123,6 +123,36 @@ fn give_a_full_merge_priority_and_speed_under_heavy_updates() {
     assert_eq!(node.engine.statistics().file_count, 1);
 }
 
+/// Each second replaces a quarter of the rows, and each merge takes 10 s.
+#[test]
+fn level_off_disk_use_under_heavy_updates() {
+    let (mut node, mut merges) = (TestEngine::new(), std::collections::VecDeque::new());
+    let get_keys = |second: u32| 250 * second..250 * (second + 1);
+    let mut peak_bytes = [0; 4];
+    for second in 0..400 {
+        let timestamp = u64::from(second) + 1;
+        node.write_keys(get_keys(second), timestamp, 1);
+        if let Some(earlier) = second.checked_sub(4) {
+            node.write_keys(get_keys(earlier), timestamp, -1);
+        }
+        advance_since(&node, timestamp.saturating_sub(2));
+        node.write_checkpoint(timestamp);
+        merges.extend(node.plan_compactions().into_iter().map(|it| (second + 10, it)));
+        while let Some((_, merge)) = merges.pop_front_if(|(ends_at, _)| *ends_at <= second) {
+            merge.run(&node.engine.shared, || true).unwrap();
+        }
+        let peak = &mut peak_bytes[second as usize / 100];
+        *peak = node.disk.lock().used_bytes().max(*peak);
+        node.run_flushes();
+    }
+    assert_eq!(node.count_rows(400), 1000);
+    let bytes_per_sec = node.engine.statistics().flushed_bytes / 400;
+    assert!(
+        peak_bytes.iter().all(|it| *it < 35 * bytes_per_sec),
+        "peak_bytes={peak_bytes:?}, bytes_per_sec={bytes_per_sec}"
+    );
+}
+
 #[test]
 fn commit_flushed_staged_rows_without_rewriting_them() {
     let node = TestEngine::new();
