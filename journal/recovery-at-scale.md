@@ -35,7 +35,8 @@ and 48 nodes until 19 either way. So only the real processes were used to judge.
 
 ## What remains
 
-With half of the commits across tenants, 12 simulated nodes carry 40% of their steady rate for many seconds after the outage: `keep_goodput_of_distributed_commits_after_a_power_loss`.
+With half of the commits across tenants, 12 simulated nodes fail calls for 15 s or more after commits resume, in four of four seeds, and carry as little as a quarter of their steady rate.
+Without the outage none fails. `stop_failing_distributed_commits_within_10_s_of_a_power_loss` is expected to fail.
 The guess is that resends, forced votes and aborts of late transactions take the capacity. That was not traced.
 Three real nodes on two cores, with every commit across tenants, stalled for 11.7 s after one of 24 pauses on a busy machine, and for at most 5.2 s after the others. The profile of a shorter stall was flat.
 

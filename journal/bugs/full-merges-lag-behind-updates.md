@@ -16,6 +16,6 @@ Three nodes on one disk got rows of 8 KiB, half of them retractions. Each row is
 | Load | All nodes up | One node down | After its return |
 |---|---|---|---|
 | 16 MB/s on 100 MB of preloaded rows | 0.9 to 2.0 GiB from second 20 to 180, with no trend | Up to 2.5 GiB after 80 s, when the run was stopped for its disk budget | Not run |
-| 6.5 MB/s on 26 MB | 0.3 to 0.6 GiB | Up to about 1.4 GiB in 240 s. It falls at times, as it would when an archive is dropped | 0.4 to 0.8 GiB for 140 s |
+| 6.5 MB/s on 26 MB | 0.2 to 0.6 GiB | Up to 1.4 GiB in 240 s. It falls at times, as it would when an archive is dropped | 0.3 to 0.8 GiB for 140 s |
 
 So it levels off, at one to two minutes of the writes. `level_off_disk_use_under_heavy_updates` checks that in virtual time.

@@ -71,6 +71,22 @@ impl BurstReport {
         f64::from(counts.min().unwrap_or(0u32)) / WINDOW_SECS as f64
     }
 
+    /// Returns the goodput of the burst's worst two consecutive seconds, divided by the peak.
+    pub fn compute_min_peak_share(&self) -> f64 {
+        let pairs = self.seconds[BURST_SECS].windows(2);
+        let count = pairs.map(|it| it[0].commit_count + it[1].commit_count).min().unwrap_or(0);
+        f64::from(count) / 2.0 / self.peak_rate
+    }
+
+    /// Returns the seconds from the first commit after an outage to the last second in which over 1%
+    /// of the new commits failed.
+    pub fn count_failing_secs_after_outage(&self) -> usize {
+        let later = self.seconds[BURST_SECS.start + 1..].iter();
+        let resumed = Vec::from_iter(later.skip_while(|it| it.commit_count == 0));
+        assert!(!resumed.is_empty(), "commits have not resumed: {self}");
+        resumed.iter().rposition(|it| it.compute_p99() == Duration::MAX).unwrap_or(0)
+    }
+
     /// Returns the targets that the run has missed: 80% of the peak in every 5 s of the burst, 80% of the
     /// steady rate in every later 5 s, a normal p99 3 s after the burst's last timeout, and no ended lease.
     pub fn list_misses(&self) -> Vec<String> {
