@@ -15,7 +15,8 @@ All were killed for 5 s. 12 processes on 4 cores did not show it. In the simulat
 | Fewer probes and [fewer snapshots](bugs/catalog-snapshots-repeat-after-outage.md) | 11, 2, 16, 22 | 120, 57, 150, 322 | 141, 142, 99, 217 |
 
 Each run with both changes was better than the one before it, but **the ranges overlap, and three of four miss the target of 10 s.** Three more runs of the first pair, on a host that withheld a third of the CPU time,
-committed nothing for over 20 s with either build. `brief.toml` had a visible p99 of 3.7, 3.4 and 17.0 ms before, and 3.6, 11.4 and 16.3 with fewer probes. The three high ones were on that starved host.
+committed nothing for over 20 s with either build.
+In three alternated pairs, `brief.toml` had a visible p99 of 5.4, 7.8 and 8.5 ms before, and 3.8, 6.7 and 8.2 with both changes, on 5.9 to 6.3 store cores in all.
 
 One run on 48 machines had both changes. The last second in which over 1% of the commits failed was the tenth after they resumed, and goodput had no dip.
 It had other machines and no control, and the earlier run also lacked the fix of [multiplied resends](bugs/resumed-node-multiplies-resends.md), so the share of each is unknown.
@@ -54,4 +55,5 @@ These runs were on an otherwise idle machine, four at a time with six cores for 
 
 The ramp measures a new store for 6 s. With a backlog, the store then carries about 24,000 a second, so the steady load is near 90% of its capacity, and the p99 falls by only a second in each second.
 It was still falling at the end: the backlog had not drained. The profile is flat, with 55% in the data threads, 10% in flushes, and no function above 4%.
-Why the goodput is already that low in the burst is unknown. The clients may have lacked CPU: on a busy machine, seven cores had under 5% of idle time then.
+Why the goodput is already that low in the burst is unknown. **Wrong guess: that the clients lacked CPU.** With 14 cores for them, and both changes, two runs had 0.85 and 0.51, and neither p99 recovered.
+In those the backlog did drain, and the p99 was still 0.4 to 1.3 s in the last seconds, against 0.1 to 0.2 before the burst.
