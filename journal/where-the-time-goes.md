@@ -287,3 +287,6 @@ No lease ended falsely, except in the cut, which must end them. The skeleton was
 | All nodes lose power for 5 s | No commit for 11 s. **Calls that started up to 24 s later failed,** and goodput fell to 61,000 a second after 12 s. Nodes took 720 detours in 33 s | 42 s |
 
 The run of 240 s without faults was not made. These runs preceded the fix of [multiplied resends](bugs/resumed-node-multiplies-resends.md), which may be a cause of the last row.
+
+**Ninth question for 48 machines.** Since those runs, resends are bounded, and a candidate change backs off the probes for leaders and the resends of catalog snapshots, which the simulator shows to swamp the nodes after an outage.
+With that change, do calls still fail over 10 s after service resumes from the power loss of a zone or of all nodes? Do any fail in 240 s without a fault, or under single faults on the store that those 240 s have aged?
