@@ -290,3 +290,15 @@ The run of 240 s without faults was not made. These runs preceded the fix of [mu
 
 **Ninth question for 48 machines.** Since those runs, resends are bounded, and a candidate change backs off the probes for leaders and the resends of catalog snapshots, which the simulator shows to swamp the nodes after an outage.
 With that change, do calls still fail over 10 s after service resumes from the power loss of a zone or of all nodes? Do any fail in 240 s without a fault, or under single faults on the store that those 240 s have aged?
+
+One run each of `7e23b92e` with the changes of `86a9903a` and `a896ac58`, set up as above on other machines. A power loss also deleted the sync markers, as a reboot does.
+The histories had **no violation in 791 million operations**, and every collection was audited. No lease ended falsely; the cut ended 2,493, as it must.
+No run lacked the two changes, so their share of the gain is unknown. The timeline counts a call in the second of its start, but the counts of failures have only its end.
+
+| Run | Seen |
+|---|---|
+| 180 s. At second 34, a zone loses power for 15 s | **390 calls failed,** on all client machines. They ended from second 46 to 58, so with a timeout of 10 s they had started during the loss. The visible p99 rose until over 1% failed in seconds 42 and 43, and was normal 9 s after the return. The cause was not traced. The earlier run had no failure during the loss |
+| At second 94 of that run, all nodes lose power for 5 s | No commit for 11 s. The last second with over 1% of failures was the tenth after that, and the last failure ended about 20 s after it, so the target of 10 s is met only within the measurement's error. Goodput had no dip, and the p99 was normal after 21 s. 585,000 calls failed, and nodes took 260 detours |
+| 335 s, of which the first 252 have no fault | **13 commits failed** from second 235 to 242, 12 of them as `overloaded`. All were on the client machine whose host withheld most CPU time, 4.4 of 8 cores over the run. The median second's visible p99 was 272 ms in the first minute, and 618 in the fourth |
+| Then, 20 s apart: the catalog's leader is killed for 10 s, the authority's is frozen for 8 s, a node loses power for 5 s, and one is wiped | No call failed. The worst second's visible p99 was 2.2 s, against 4.3 s before the faults. The whole run's commit p50 / p99 was 75 / 311 ms |
+| 150 s. At second 31, all clients are cut off for 40 s | Commits resumed within 2 s, at up to 279,000 table writes a second. No later second had over 1% of failures, and the last failure ended about 11 s after the cut. The p99 was normal after 8 s |
