@@ -247,3 +247,16 @@ def test_refuse_offset_of_dropped_source_in_savepoint_command(cluster, client):
     for options in [[], ["--history-version", old_version]]:
         assert cluster.run_command(*advance, *options).error == "compacted"
     assert cluster.run_step(*advance, "--history-version", version).body["since"] == 7
+
+
+@pytest.mark.known_issue("a slow check of `issued_at` does not learn of the refusal", strict=False)
+def test_drop_refused_table_through_distant_session(cluster, is_control):
+    cluster.start_store()
+    cluster.run_step("collection", "create", TABLE)
+    replace_machines(cluster, [1, 2])
+    cluster.run_step("recover", "quorum", "--accept-risk", "--trust-clocks")
+    link = Link(cluster, delay_secs=0 if is_control else 0.3)
+    cluster.start_session(*map(link.add_proxy, range(3)), timeout_secs=10)
+    issued_at = cluster.call_step("commit")["timestamp"]
+    drop = cluster.call_session("drop-collections", names=[TABLE], issued_at=issued_at)
+    assert drop.is_ok, drop
