@@ -260,3 +260,23 @@ def test_drop_refused_table_through_distant_session(cluster, is_control):
     issued_at = cluster.call_step("commit")["timestamp"]
     drop = cluster.call_session("drop-collections", names=[TABLE], issued_at=issued_at)
     assert drop.is_ok, drop
+
+
+@pytest.mark.known_issue("every unknown key needs `system/restore_records`", strict=False)
+def test_get_outcome_of_accepted_tenant_after_restore_of_another(cluster, is_control):
+    cluster.start_store()
+    cluster.start_session(timeout_secs=10)
+    cluster.run_step("collection", "create", TABLE, "other/orders")
+    cluster.call_step("commit", idempotency_key="other/1", writes=[build_write("other/orders")])
+    if not is_control:
+        backup = cluster.directory / "backup"
+        cluster.run_command("backup", backup).require_success()
+        cluster.run_step("restore", backup, "--collection", TABLE, "--as", "shop/copy")
+    replace_machines(cluster, [1, 2])
+    cluster.run_step("recover", "quorum", "--accept-risk", "--trust-clocks")
+    names = [it["name"] for it in cluster.run_step("collection", "list").lines]
+    names = [it for it in names if not it.startswith("system/")]
+    cluster.run_step("recover", "accept", "--accept-risk", *names)
+    cluster.call_step("commit")
+    outcome = cluster.call_session("get-outcome", idempotency_key="other/2")
+    assert outcome.error != "unavailable", outcome
