@@ -56,7 +56,7 @@ The simulator's `low-bandwidth` with large commits in the same partitions passed
 | One follower has not been narrow. Suspected links and data in flight count too | 2 of 48 | 9.5 |
 | Beside a congested follower, one with a round trip of 250 ms counts too | 5 of 96 | 7.0 |
 
-The last change has no proven gain in the rate. **This stays open,** as `commit_beside_large_commits_while_one_node_has_low_bandwidth`. In the traced seeds, a link lost
+The last change has no proven gain in the rate. **This stays open,** though [rarer](slow-nodes.md). In the traced seeds, a link lost
 its bandwidth with a whole window in flight, and the detours around it saturated the node's other links. The table of real processes precedes the last two rules.
 
 At first an unused window kept its size. Without large commits, 2 of 64 seeds then exceeded 5 s, both after a recovered link had drained its backlog quickly.

@@ -16,4 +16,4 @@
   in its groups. A node that has caught up gets its leaderships back, so the stall can recur with each large commit.
 - **Tests:** [Priorities](../link-priorities.md) have replaced this mechanism and its tests.
   `replace_leader_only_if_its_links_to_every_quorum_are_narrow`, `send_short_messages_past_large_one_on_narrow_link`, and the simulator's
-  `commit_while_one_node_has_low_bandwidth`. With large commits the simulator still finds a stall: `commit_beside_large_commits_while_one_node_has_low_bandwidth` is expected to fail.
+  `commit_while_one_node_has_low_bandwidth`. `commit_beside_large_commits_while_one_node_has_low_bandwidth` adds large commits, with which [a rare stall remains](../slow-nodes.md).
