@@ -28,7 +28,7 @@ Four scenarios of earlier bugs had lost their tests. All four pass:
 
 | Test | What changed | What restores it |
 |---|---|---|
-| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). They moved to an expected failure, which starts with the old seeds, and accepts a stall of any length | A fix of [the stall](slow-nodes.md), a known issue that has become rarer |
+| `commit_while_one_node_has_low_bandwidth` | It lost its large commits after a failure (`9616c771`). `commit_beside_large_commits_while_one_node_has_low_bandwidth` has them, with 100 seeds and a limit of 5 s | A fix of [the stall](slow-nodes.md), which is rarer. One of those seeds failed on an earlier commit |
 | `let_each_node_lead_once_if_all_links_are_narrow` | Two elections instead of one (`9616c771`). The old test was right, and the product gave that up for [fewer stalls](link-priorities.md) | A rule that tells one narrow node from a narrow network. The old form is the expected failure `change_leader_once_if_all_links_are_narrow` |
 | `leave_frozen_node_or_zone_without_dial` | 100 ms for a frozen zone, not 70 (`ac10be01`). The old test was unseeded, and passed only if a call's first move left the zone. The new one has 48 cases, not 3 | A client that moves a call to another zone first, and then 70 ms. That limit is the expected failure `leave_frozen_zone_as_soon_as_frozen_node` |
 | Planted bugs | Nine of 98 are left to a unit test, where two of 54 were. `open-stream-before-decision` moved after 1,500 seeds had missed it (`a2bb1981`). CI checks only that their expressions exist | Workloads that reach the nine, and a longer search for those that [the run of 0.7.0](planted-bugs-and-models-of-0.7.0.md) missed |

@@ -77,7 +77,7 @@ On a later commit with B and C, one of the 40 seeds exceeds 3 s, with 3.48. Its 
 **B and C are in the product.** At 500 ms, a heartbeat ended each campaign of C's unit test at once, so the interval is 450 ms.
 `commit_beside_large_commits_while_one_node_has_low_bandwidth` requires that seeds 0 to 99 stay below 5 s. They did on one commit,
 but on a later one seed 90 waited for 7.6 s. So the stall is rarer, and not fixed.
-Later changes shifted the seeds again. On `61b69f2d`, a search of 74 CPU minutes from seed 0 found no stall, so no expected failure can show it. A further shift can fail the test.
+Later changes shifted the seeds again. On `61b69f2d`, a search of 74 CPU minutes from seed 0, and 122 seeds from 300 on, found no stall, so no expected failure can show it. A further shift can fail the test.
 They add no message without a slow leader. Beside one, each lagging follower sends a pre-vote every 450 ms.
 
 **Failed:** counting a late tick for the time that it took, so that a starved node needs three polls for its verdict and not six. One freeze then sufficed, and the node that resumed got no leadership back.
