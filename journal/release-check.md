@@ -32,7 +32,38 @@ the store stayed unavailable, and the run failed.
 
 ## Results
 
-These are all the runs of a development build, `6920d984`. Those marked * had the clients of `5a1ab118`. The release build has not been run yet.
+### The release build
+
+A second tester, who wrote neither the product nor the harness, ran each configuration once with the binaries and both client libraries of `61b69f2d`. The harness was unchanged.
+The runs on one machine had six cores of a saturated host. Faults include operator actions.
+
+| Nodes | Commits | Reads | Listen intervals | Faults | Longest observed hold of a silent owner | Result |
+|---|---|---|---|---|---|---|
+| 3 | 48,195 | 40,628 | 71,373 | 816 | 20.6 s | Passed |
+| 12 to 14 | 27,262 | 23,248 | 51,480 | 669 | 20.8 s | Passed |
+| 6 machines | 118,085 | 110,994 | 162,400 | 1,332, and the power losses | 20.2 s | Passed |
+
+- The checker reported all 23 violations that were planted in the history of 3 nodes, and all 20 observations that the clients corrupted in a live run.
+- The nine power losses dropped unsynced writes on each affected node, 27 of 27 times, and no node panicked. Those of all nodes, with a restart after 2 s, stopped commits for 9.3 to 11.1 s.
+  The control with skipped syncs was not repeated.
+- On 3 nodes, no commit was acknowledged for 6.0 s after the kill of one node, which came 1.1 s after a step of all clocks. The harness does not bound stalls.
+  The cause is unknown, and that run's logs were not kept. A further run on 3 nodes, with five such kills and three such steps, passed with 33,469 commits and no stall of over 2 s.
+- With the clocks 60 s behind, a distant client's estimate led by 147 ms after 85 s, and its held read succeeded.
+- One unseeded pass on 12 to 14 nodes does not show that the failures below are gone. The estimate after an outage is a known issue, and a long partition can still expire a 10 s lease.
+
+The second tester also reviewed the changes to the harness in the last table of the next section. None weakens a check for a loss or a wrong answer.
+
+| Change | Assessment |
+|---|---|
+| The silent owner's limit | More lenient than the promise, since it would also exclude a stall with a quorum. So each excluded interval of the three runs was compared with the faults. Five of the six under load began with the loss of all nodes, and the sixth is the stall above. The holds' durations omit them. On 3 nodes they total 8.3 s, so the limit holds there without any exclusion |
+| The default timeout after healing | Resumption with a timeout of 200 ms is no longer required. That timeout still applies during the faults |
+| The load starts 6 s after `init` | It avoids a refusal that the README lists as a known issue, so a cluster's first seconds are not checked |
+| Appends under plain leases | It adds calls, and the elected owners' commits are still required. The limit of 14 nodes, instead of 17, reduces the coverage |
+| The two corruptions | Correct: the earlier ones could yield a valid history. A corruption without a candidate event still fails the run |
+
+### The development build
+
+These are all the runs of a development build, `6920d984`. Those marked * had the clients of `5a1ab118`.
 The runs on one machine had six cores of a busy host. Faults include operator actions.
 
 | Nodes | Commits | Reads | Listen intervals | Faults | Result |
